@@ -42,6 +42,7 @@ test("a fan with a season ticket goes from match to match, and is told how each 
   await dashboard.screenshot({ path: here("../../../reports/browser/matches.png") });
   await dashboard.getByRole("link", { name: "City" }).click();
   await dashboard.getByText("Frozen pictures").first().waitFor();
+  await dashboard.getByRole("heading", { name: TITLE }).waitFor();
 
   const downloads = [];
   page.on("request", (request) => downloads.push(new URL(request.url()).pathname));
@@ -69,6 +70,16 @@ test("a fan with a season ticket goes from match to match, and is told how each 
   assert.equal((await read(page)).state, "ended");
   await page.reload();
   await page.getByText("This match is over").waitFor();
+
+  await dashboard.getByRole("link", { name: "All matches" }).click();
+  await dashboard.getByRole("link", { name: "cup" }).click();
+  await dashboard.locator("#state", { hasText: "Over" }).waitFor({ timeout: 90_000 });
+  assert.match(await dashboard.locator("#headlines").innerText(), /Watching\s+0\s.*at once\s+\d/s);
+  assert.equal(await dashboard.locator("#warnings li").count(), 0);
+
+  await page.goto(new URL("/cpu/", page.url()).href);
+  await page.getByRole("link", { name: "See what is on" }).click();
+  await page.getByRole("link", { name: "cup Over" }).waitFor();
 });
 
 test("Prometheus has every figure of the matches' dashboard, and names a match that is interrupted", async (t) => {

@@ -258,6 +258,9 @@ class Cluster:
         elif node.kind == "edge":
             folder = f"{WORK}/edge"
             os.makedirs(folder, exist_ok=True)
+            # There is no systemd here, so this does what the guide adds to nginx's service.
+            before = re.search(r"ExecStartPre=(.*)", open("docs/broadcaster/guide.md").read())[1]
+            sp.run(before.replace("/var/lib/nginx", folder).split(), check=True)
             text = (
                 open(f"{WORK}/first/edge-nginx.conf")
                 .read()

@@ -144,6 +144,8 @@ fn reading<'a>(
             title: it.label.clone(),
             state: reading.state,
             summary: Default::default(),
+            viewers: reading.figure("viewers").unwrap_or(0.0),
+            egress_bytes_per_second: reading.figure("egress_bytes_per_second").unwrap_or(0.0),
             reading: Some(reading),
         })
     };

@@ -101,7 +101,7 @@ impl Console {
             self.renewals.update(server.socket_mut(), &self.status);
             self.reloader.update(server, &self.status);
             if self.reporter.is_due() {
-                self.report(server);
+                self.report(&Sample::default(), &server.replay_snapshot());
             }
             std::thread::sleep(std::time::Duration::from_millis(100));
         }
@@ -115,17 +115,15 @@ impl Console {
         self.paid_partner.iter_mut().for_each(|it| it.update(server));
         tell_events(server, &self.status);
         if self.reporter.is_due() {
-            self.report(server);
+            self.report(&server.survey(), &server.snapshot());
         }
     }
 
-    fn report(&mut self, server: &mut Server) {
-        let sample = server.survey();
-        let snapshot = server.snapshot();
+    fn report(&mut self, sample: &Sample, snapshot: &Snapshot) {
         self.reloader.note_input(snapshot.pipeline.read_bytes);
         let egress = (snapshot.sent, self.reloader.cap());
         self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
-            let mut reading = self.readings.take(&snapshot, &sample, elapsed);
+            let mut reading = self.readings.take(snapshot, sample, elapsed);
             self.trackers.read(&mut reading);
             reading.warnings.extend(self.paid_partner.as_ref().and_then(PaidPartner::warning));
             self.reloader.read(&mut reading);
@@ -135,7 +133,8 @@ impl Console {
             reading
         });
         // From the same snapshot, so that the log is never ahead of `/status`.
-        self.status.update(|elapsed| self.status_line.describe(&snapshot, elapsed));
+        let watching = self.readings.tally.watching(snapshot);
+        self.status.update(|elapsed| self.status_line.describe(snapshot, watching, elapsed));
     }
 }
 
@@ -161,6 +160,8 @@ pub struct Readings {
     rewind: RewindStats,
     screen_totals: ScreenTotals,
     pub tally: Tally,
+    /// What its tally began with.
+    pub sent_before: u64,
     trackers: Roster,
     prices: Prices,
     ledger: Ledger,
@@ -173,6 +174,7 @@ impl Readings {
         let file = Some(BillFile::start(&ledger, folder, prices));
         let mut readings = Self { prices, ledger, file, ..Self::default() };
         readings.tally.summary = readings.ledger.counted();
+        readings.sent_before = readings.tally.summary.sent_bytes;
         readings
     }
 
@@ -183,11 +185,11 @@ impl Readings {
     /// The last was taken this long ago.
     pub fn take(&mut self, snapshot: &Snapshot, sample: &Sample, elapsed: TimeDelta) -> Reading {
         let input = self.input.read(snapshot.pipeline.read_bytes, elapsed);
-        let mut reading = dashboard::reading(snapshot, input);
-        screens::read(&self.screen_totals, sample, &mut reading);
         let playing_share =
             playing_share(&sample.respondents, snapshot.audience.watching, snapshot.hls_players);
         self.tally.stopped_share = 1.0 - playing_share;
+        let mut reading = dashboard::reading(snapshot, input, self.tally.watching(snapshot));
+        screens::read(&self.screen_totals, sample, &mut reading);
         self.edge.read(elapsed, (snapshot, playing_share), &mut reading);
         rewind::read(snapshot.pipeline.rewind, &mut self.rewind, &mut reading);
         standby::read(snapshot, &mut reading);
@@ -216,14 +218,14 @@ struct StatusLine {
 }
 
 impl StatusLine {
-    fn describe(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) -> String {
+    fn describe(&mut self, snapshot: &Snapshot, watching: usize, elapsed: TimeDelta) -> String {
         let Snapshot { pipeline, stats, audience, .. } = snapshot;
         let read = self.read.read(pipeline.read_bytes, elapsed);
         format!(
             "{}: {} watching, {:.0} queued, in {}{}, out {} to {} directly, {} generations, \
              sent {}{}",
             Flow::of(snapshot, read).name(),
-            audience.watching,
+            watching,
             audience.queued.max(snapshot.awaiting_leases as f64),
             megabits(read),
             describe_lag(pipeline.input_lag),

@@ -72,6 +72,7 @@ pub enum Flow {
     CannotRecord,
     OverCap,
     Ending,
+    Replay,
 }
 
 impl Flow {
@@ -79,6 +80,7 @@ impl Flow {
     pub fn of(snapshot: &Snapshot, input: Rate) -> Self {
         let Snapshot { pipeline, is_active, .. } = snapshot;
         match input {
+            _ if snapshot.is_replay => Self::Replay,
             _ if pipeline.has_ended => Self::Ending,
             _ if pipeline.is_disk_slow => Self::SlowDisk,
             Rate::ZERO if !pipeline.has_input => Self::NoInput,
@@ -103,12 +105,14 @@ impl Flow {
             Self::CannotRecord => "standing by with a disk that cannot record",
             Self::OverCap => "the input is faster than --cap",
             Self::Ending => "ending",
+            Self::Replay => "serving the replay",
         }
     }
 
     fn warning(self) -> Option<Warning> {
         let (code, text) = match self {
-            Self::Live | Self::StandingBy | Self::CannotRecord | Self::Ending => return None,
+            Self::Live | Self::StandingBy | Self::CannotRecord => return None,
+            Self::Ending | Self::Replay => return None,
             // The input warns of its own lag, well before it comes to this.
             Self::TooOld => return None,
             Self::NoInput => ("no_input", "No video is coming in. Check the encoder."),
@@ -126,8 +130,8 @@ impl Flow {
     }
 }
 
-/// For a server whose `input` has lately come at this rate.
-pub fn reading(snapshot: &Snapshot, input: Rate) -> Reading {
+/// For a server whose `input` has lately come at this rate, with so many `watching` live or old video.
+pub fn reading(snapshot: &Snapshot, input: Rate, watching: usize) -> Reading {
     let Snapshot { pipeline, audience, renditions, .. } = snapshot;
     let flow = Flow::of(snapshot, input);
     let warnings = [
@@ -147,12 +151,12 @@ pub fn reading(snapshot: &Snapshot, input: Rate) -> Reading {
         ready: matches!(flow, Flow::Live | Flow::StandingBy),
         is_standing_by: flow == Flow::StandingBy,
         warnings: warnings.into_iter().flatten().chain(of_input).collect(),
-        figures: figures(snapshot, input),
+        figures: figures(snapshot, input, watching),
         renditions: renditions.iter().filter(|_| is_ladder).map(rendition_figures).collect(),
     }
 }
 
-fn figures(snapshot: &Snapshot, input: Rate) -> Vec<Figure> {
+fn figures(snapshot: &Snapshot, input: Rate, watching: usize) -> Vec<Figure> {
     let Snapshot { audience, stats, .. } = snapshot;
     let damage = snapshot.pipeline.damage;
     let count = |name, help, count: u64| Figure::new(name, help, count as f64);
@@ -161,7 +165,16 @@ fn figures(snapshot: &Snapshot, input: Rate) -> Vec<Figure> {
     };
     let queue_at = audience.supply.scaled(audience.queue_load);
     vec![
-        count("viewers", "Viewers in the swarm or on a lease", audience.watching as u64),
+        count(
+            "viewers",
+            "An estimate of those in the swarm, on a lease or on old video",
+            watching as u64,
+        ),
+        count(
+            "old_video_viewers",
+            "Of those, the ones who have only old video",
+            (watching - audience.watching) as u64,
+        ),
         Figure::new(
             "queued_viewers",
             "Viewers waiting to be admitted",

@@ -248,6 +248,8 @@ pub struct EdgeMeter {
     offload: super::offload::OffloadMeter,
     /// In bytes a second, by purpose.
     rates: [f64; Purpose::ALL.len()],
+    /// The same for old video, and its bytes so far.
+    old_video: (f64, Option<u64>),
 }
 
 impl EdgeMeter {
@@ -266,6 +268,11 @@ impl EdgeMeter {
             *rate = *rate * kept + bytes as f64 / RATE_WINDOW.as_secs_f64();
         }
         let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
+        let old_bytes = snapshot.pipeline.rewind.map_or(0, |it| it.edge_bytes);
+        let (old_rate, before_old) = &mut self.old_video;
+        let more_old = old_bytes - before_old.replace(old_bytes).unwrap_or(old_bytes);
+        *old_rate = *old_rate * kept + more_old as f64 / RATE_WINDOW.as_secs_f64();
+        let with_old = repair + no_path + start + Rate::bytes_per_sec(*old_rate as u64);
         let (drawn, egress) = (repair + no_path + start, self.sent.read(sent, elapsed));
         let offload = self.offload.read(
             snapshot.stats,
@@ -303,8 +310,8 @@ impl EdgeMeter {
             reading.figures.extend([
                 rate(
                     "edge_bytes_per_second",
-                    "An estimate of what they draw, by their word",
-                    drawn,
+                    "An estimate of what they draw, old video included",
+                    with_old,
                 ),
                 rate("edge_repair_bytes_per_second", "Of that, for repairs", repair),
                 rate("edge_no_path_bytes_per_second", "For viewers with no other path", no_path),

@@ -1,5 +1,6 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
+mod audience;
 mod bill_copy;
 mod calls;
 pub mod cap_file;

@@ -13,6 +13,7 @@ use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::Figure;
 use swarmcast_server::rewind::RewindStats;
 
+use super::audience::{self, RecentCounts};
 use crate::bill::Prices;
 
 /// About what the headers of a cache's response come to, in bytes.
@@ -245,6 +246,7 @@ pub struct Tally {
     overestimate: Usage,
     /// The length of each reading of the last [`PEAK_TIME`], and the totals before it.
     recent: VecDeque<(TimeDelta, Delivery)>,
+    recent_counts: RecentCounts,
 }
 
 fn with_headers(usage: Usage) -> u64 {
@@ -259,6 +261,11 @@ impl Tally {
             edge_requests: self.summary.edge_requests.saturating_sub(self.overestimate.requests),
             ..self.summary
         }
+    }
+
+    /// Those who watch live or old video.
+    pub fn watching(&self, snapshot: &Snapshot) -> usize {
+        snapshot.audience.watching + audience::of_old_video(snapshot, self.stopped_share)
     }
 
     /// What is live video in these newly `sent` bytes, which have this `share` of all streams' old video.
@@ -289,14 +296,23 @@ impl Tally {
         let last_sent = now.filter(|_| step != Summary::default());
         self.summary = self.summary.plus(Summary { first_ran: now, last_sent, ..step });
         let Snapshot { pipeline, is_active, .. } = snapshot;
-        let awaits_fragment =
-            *is_active && counts[0] > 0 && pipeline.has_input && !pipeline.is_too_old;
+        // Whoever comes just after the end is counted beside those who have only just left.
+        let steady = match pipeline.has_ended && !snapshot.is_replay {
+            true => self.recent_counts.last(),
+            false => self.recent_counts.add(elapsed, self.watching(snapshot) as u64),
+        };
+        if self.summary.has_begun() {
+            self.summary.peak_viewers = self.summary.peak_viewers.max(steady);
+        }
+        let awaits_fragment = *is_active
+            && counts[0] > 0
+            && pipeline.has_input
+            && !pipeline.is_too_old
+            && !snapshot.is_replay;
         if published == 0 && !awaits_fragment {
             return;
         }
-        // Whoever comes just after the end is counted beside those who have only just left.
-        let peak_viewers = if pipeline.has_ended { 0 } else { snapshot.audience.watching as u64 };
-        let mut step = Summary { began: now, last_on_air: now, peak_viewers, ..Summary::default() };
+        let mut step = Summary { began: now, last_on_air: now, ..Summary::default() };
         for (rendition, swarm) in &snapshot.renditions {
             let viewers = swarm.watching as f64 * (1.0 - self.stopped_share);
             let on_time = swarm.on_time.unwrap_or(1.0);

@@ -11,12 +11,22 @@ use crate::reporter::rate;
 pub fn reading(streams: &Streams) -> Reading {
     let prices = streams.host.args.server.dashboard.prices;
     let labels = Labels::among(streams.listed().map(|(id, it)| it.record.label(id)));
-    let rows = Vec::from_iter(streams.listed().map(|(id, stream)| StreamReading {
-        name: labels.choose(stream.record.label(id), &id.name),
-        title: stream.title(id).into(),
-        state: stream.state().name(),
-        summary: stream.summary().to_json(prices.price_per_gb),
-        reading: stream.reading(),
+    let rows = Vec::from_iter(streams.listed().map(|(id, stream)| {
+        let (reading, (viewers, egress)) = (stream.reading(), stream.survey());
+        let figure =
+            |name, idle: f64| reading.as_ref().and_then(|it| it.figure(name)).unwrap_or(idle);
+        StreamReading {
+            name: labels.choose(stream.record.label(id), &id.name),
+            title: stream.title(id).into(),
+            state: stream.state().name(),
+            summary: stream.summary().to_json(prices.price_per_gb),
+            viewers: figure("viewers", viewers as f64),
+            egress_bytes_per_second: figure(
+                "egress_bytes_per_second",
+                egress.as_bytes_per_sec() as f64,
+            ),
+            reading,
+        }
     }));
     let running = || rows.iter().filter_map(|it| it.reading.as_ref());
     let sum = |name, help| {
@@ -40,7 +50,11 @@ pub fn reading(streams: &Streams) -> Reading {
         ),
         Figure::new("stream_count", "Streams that have not been removed", rows.len() as f64),
         Figure::new("live_streams", "Those on air", live as f64),
-        sum("viewers", "Viewers of all streams"),
+        Figure::new(
+            "viewers",
+            "An estimate of the viewers of all streams",
+            rows.iter().fold(0.0, |sum, it| sum + it.viewers),
+        ),
         sum("queued_viewers", "Viewers waiting to be admitted"),
         Figure::new(
             "on_time_ratio",
@@ -52,7 +66,7 @@ pub fn reading(streams: &Streams) -> Reading {
         figures.extend([
             rate("edge_budget_bytes_per_second", "The most that viewers may draw", budget),
             sum("edge_granted_bytes_per_second", "The most that their leases allow"),
-            sum("edge_bytes_per_second", "An estimate of what they draw, by their word"),
+            sum("edge_bytes_per_second", "An estimate of what they draw, old video included"),
         ]);
     }
     let summaries = Vec::from_iter(streams.listed().map(|(_, it)| it.summary()));

@@ -23,12 +23,14 @@ fn plain(title: &str, body: &str) -> String {
     [&before.replace("{{title}}", &escape(title)), body, after].concat()
 }
 
-/// Lists `matches`, each a name and a title, with those on air first.
-pub fn front(mut matches: Vec<(State, &str, &str)>) -> String {
+/// Lists `matches`, each with its name, its title and whether it has old video, with those on air first.
+pub fn front(mut matches: Vec<(State, &str, &str, bool)>) -> String {
     matches.sort();
     let mut items = String::new();
-    for (state, name, title) in &matches {
-        let (class, words, title) = (state.name(), state.in_words(), escape(title));
+    for &(state, name, title, has_old_video) in &matches {
+        let is_replay = state == State::Over && has_old_video;
+        let words = if is_replay { "Over: watch the replay" } else { state.in_words() };
+        let (class, title) = (state.name(), escape(title));
         let _ = write!(
             items,
             "<li><a href=\"/{name}/\"><bdi>{title}</bdi> <small class=\"{class}\">{words}</small></a></li>"
@@ -67,10 +69,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_front_page_offers_a_replay_only_where_there_is_one() {
+        let offers =
+            |state, has_old_video| front(vec![(state, "a", "A", has_old_video)]).contains("replay");
+        assert!(
+            offers(State::Over, true) && !offers(State::Over, false) && !offers(State::Live, true)
+        );
+    }
+
+    #[test]
     fn a_title_stays_text_on_every_page() {
         let title = "</title><img src=x onerror=\"a('&')\">{{body}}";
         let player = include_str!("../../../../web/index.html");
-        for page in [front(vec![(State::Live, "a", title)]), playing(player, title), over(title)] {
+        for page in
+            [front(vec![(State::Live, "a", title, false)]), playing(player, title), over(title)]
+        {
             assert!(page.contains(
                 "&lt;/title&gt;&lt;img src=x onerror=&quot;a(&#39;&amp;&#39;)&quot;&gt;{{body}}"
             ));

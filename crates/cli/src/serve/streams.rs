@@ -1,5 +1,6 @@
 //! Makes what is running, served and on disk agree with the catalogue.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
@@ -51,11 +52,26 @@ pub struct Stream {
     /// It is added to only while the stream has no thread, which has its own.
     replay_bill: IdleBill,
     ledger: Ledger,
+    /// When it was last [surveyed](Self::survey), and what it had sent by then.
+    surveyed: Cell<(Instant, u64)>,
 }
 
 impl Stream {
     pub fn reading(&self) -> Option<Reading> {
         self.report.lock().reading.clone()
+    }
+
+    /// How many watch its old video, and the rate that it has sent at since the last call.
+    /// While no origin runs for it, that is all that there is to read.
+    pub fn survey(&self) -> (usize, Rate) {
+        let (now, sent) = (clock::now(), self.ledger.counted().sent_bytes);
+        let (then, before) = self.surveyed.replace((now, sent));
+        let old = self.rewind().map(Rewind::audience).unwrap_or_default();
+        (old.pages + old.hls_players, Rate::of(sent.saturating_sub(before), now - then))
+    }
+
+    pub fn has_replay(&self) -> bool {
+        self.rewind().is_some() && self.summary().has_begun()
     }
 
     pub fn summary(&self) -> Summary {
@@ -212,7 +228,7 @@ impl Stream {
             let in_page = swarmcast_proto::StreamUrl { pin: None, ..host.link.clone() };
             let playing = player.html()?.replace(&in_page.to_string(), &link);
             let playing = pages::playing(&playing, self.title(id));
-            let has_replay = self.rewind().is_some() && self.summary().has_begun();
+            let has_replay = self.has_replay();
             let html = match state {
                 State::Over if has_replay => crate::origin::rewind::replay_page(&playing),
                 State::Over => pages::over(self.title(id)),
@@ -352,6 +368,7 @@ impl Streams {
                     fault: None,
                     shown: None,
                     replay_bill: IdleBill::default(),
+                    surveyed: (clock::now(), ledger.counted().sent_bytes).into(),
                     ledger,
                 },
             );
@@ -424,7 +441,9 @@ impl Streams {
     fn show_front_page(&mut self) -> io::Result<()> {
         let public = self.listed().filter(|(_, stream)| stream.record.settings.public);
         let html = pages::front(
-            public.map(|(id, it)| (it.state(), it.record.label(id), it.title(id))).collect(),
+            public
+                .map(|(id, it)| (it.state(), it.record.label(id), it.title(id), it.has_replay()))
+                .collect(),
         );
         if let Some(player) = self.host.page.as_ref().filter(|_| html != self.front_page) {
             let page = player.with_html(&html, false)?;
@@ -444,8 +463,9 @@ impl Streams {
     pub fn running(&self) -> Vec<Entry> {
         let entry = |(id, stream): (_, &Stream)| {
             let reading = stream.reading().filter(|_| stream.state() != State::Over)?;
+            let figure = |name| reading.figure(name).unwrap_or(0.0);
             let audience =
-                ["viewers", "queued_viewers"].iter().filter_map(|it| reading.figure(it)).sum();
+                figure("viewers") - figure("old_video_viewers") + figure("queued_viewers");
             let link = self.host.link_of(id, &stream.record.settings).to_string();
             let label = Some(stream.record.label(id).into());
             Some(Entry { link, label, is_live: stream.state() == State::Live, audience })

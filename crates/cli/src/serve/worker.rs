@@ -227,16 +227,17 @@ impl Worker {
         let (sample, snapshot) = (server.survey(), server.snapshot());
         self.bill_earmarked(readings);
         let has_encoder = self.encoders.count() > 0;
-        let reading =
-            reporter.update(status, (snapshot.sent, snapshot.cap), &snapshot.drops, |elapsed| {
-                let mut reading = readings.take(&snapshot, &sample, elapsed);
-                // Viewers may come hours before the encoder does.
-                let expects_input = has_encoder
-                    || readings.summary().has_begun()
-                    || snapshot.partner.as_ref().is_some_and(|it| it.has_input);
-                reading.warnings.retain(|it| expects_input || it.code != "no_input");
-                reading
-            });
+        // The socket's own count has a share of other streams' old video.
+        let sent = readings.tally.summary.sent_bytes - readings.sent_before;
+        let reading = reporter.update(status, (sent, snapshot.cap), &snapshot.drops, |elapsed| {
+            let mut reading = readings.take(&snapshot, &sample, elapsed);
+            // Viewers may come hours before the encoder does.
+            let expects_input = has_encoder
+                || readings.summary().has_begun()
+                || snapshot.partner.as_ref().is_some_and(|it| it.has_input);
+            reading.warnings.retain(|it| expects_input || it.code != "no_input");
+            reading
+        });
         let Some(reading) = reading else { return };
         server.note_input_rate(Rate::bytes_per_sec(
             reading.figure("input_bytes_per_second").unwrap_or(0.0) as u64,

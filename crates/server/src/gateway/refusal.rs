@@ -24,11 +24,12 @@ pub(super) fn is_navigation(headers: &header::HeaderMap) -> bool {
 }
 
 /// A 404 with words, where a browser would show an error of its own.
-pub(super) fn no_such_page() -> Response {
+pub(super) fn no_such_page(has_front_page: bool) -> Response {
     const PAGE: &str = "<!doctype html><meta name=viewport content='width=device-width'>\
         <title>Not found</title><p>There is nothing to watch at this address. \
         Part of it may be missing, so copy the whole link again.";
-    let mut page = refusal(StatusCode::NOT_FOUND).map(|_| PAGE.into());
+    let link = if has_front_page { "<p><a href=/>See what is on</a>" } else { "" };
+    let mut page = refusal(StatusCode::NOT_FOUND).map(|_| [PAGE, link].concat().into());
     page.headers_mut().insert(header::CONTENT_TYPE, header::HeaderValue::from_static("text/html"));
     page
 }

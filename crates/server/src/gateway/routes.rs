@@ -103,7 +103,9 @@ impl Routes {
                 _ => Err(StatusCode::NOT_FOUND),
             };
             let mut response = match response {
-                Err(StatusCode::NOT_FOUND) if is_navigation(request.headers()) => no_such_page(),
+                Err(StatusCode::NOT_FOUND) if is_navigation(request.headers()) => {
+                    no_such_page(self.sites.get("").is_some_and(|it| it.page.is_some()))
+                }
                 other => other.unwrap_or_else(refusal),
             };
             if !response.status().is_client_error() && !response.status().is_server_error() {

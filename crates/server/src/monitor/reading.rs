@@ -46,6 +46,10 @@ pub struct StreamReading {
     pub state: &'static str,
     /// What it has come to so far, as the API gives it.
     pub summary: serde_json::Value,
+    /// As in its reading. While it has none, these two are of its old video.
+    pub viewers: f64,
+    /// See [`Self::viewers`].
+    pub egress_bytes_per_second: f64,
     /// `None` while it is idle, and once it is over.
     pub reading: Option<Reading>,
 }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use axum::extract::{Query, Request, State};
+use axum::extract::{Path, Query, Request, State};
 use axum::http::header::{
     AUTHORIZATION, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HOST, WWW_AUTHENTICATE,
 };
@@ -70,6 +70,7 @@ pub(super) fn router(history: Arc<History>, access: Access, page: bool) -> Route
     let mut router = Router::new()
         .route("/metrics", get(metrics))
         .route("/readings", get(readings))
+        .route("/streams/{name}", get(stream))
         .route_layer(middleware::from_fn_with_state(access, guard))
         .route("/healthz", get(async |State(history)| health(history, false)))
         .route("/readyz", get(async |State(history)| health(history, true)));
@@ -130,4 +131,15 @@ async fn readings(State(history): State<Arc<History>>, Query(since): Query<Since
     let entries = history.map(|it| it.after(since.after_ms)).unwrap_or_default();
     let entries: Vec<&Entry> = entries.iter().map(Arc::as_ref).collect();
     ([(CACHE_CONTROL, "no-store")], Json(entries)).into_response()
+}
+
+/// One stream's row of the latest reading, which it has whether or not it is running.
+async fn stream(
+    State(history): State<Arc<History>>,
+    Path(name): Path<String>,
+) -> impl IntoResponse {
+    current(&history, clock::now()).map(|entry| {
+        let row = entry.reading.streams.iter().flatten().find(|it| it.name == name);
+        ([(CACHE_CONTROL, "no-store")], Json(row.cloned()))
+    })
 }

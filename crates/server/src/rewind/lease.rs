@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use serde_json::{Value, json};
 use swarmcast_proto::wire::Denial;
-use swarmcast_proto::{IpPrefix, TicketPolicy, TicketUse, TimeDelta};
+use swarmcast_proto::{GenerationId, IpPrefix, TicketPolicy, TicketUse, TimeDelta};
 
 use super::budget::{Applicant, Cost, LEASE_TIME};
 use super::name::{OldObject, parse_id};
@@ -167,6 +167,11 @@ impl Rewind {
                 cached.extend(objects.iter().map(|&(object, _)| (object, now)));
                 self.0.edge_bytes.fetch_add(objects.iter().map(|&(_, bytes)| bytes).sum(), Relaxed);
                 self.0.edge_requests.fetch_add(objects.len() as u64, Relaxed);
+            }
+            if let Some(&(OldObject { first, count }, _)) = objects.last() {
+                let after = if let Place::After(last) = place { Some(last) } else { None };
+                let last = GenerationId { seq: first.seq + count - 1, ..first };
+                self.0.watchers.lock().note_lease(now, caller, after, last);
             }
             return Ok(objects);
         }

@@ -13,6 +13,7 @@ mod reply;
 #[cfg(test)]
 mod tests;
 mod tickets;
+mod watchers;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -29,6 +30,8 @@ pub(crate) use self::name::KEY_PERIOD_S;
 use self::name::{Namer, OldObject};
 pub(crate) use self::reply::{Paced, Refusal};
 use self::tickets::TicketCounter;
+pub use self::watchers::OldVideoAudience;
+use self::watchers::Watchers;
 use crate::log::Archive;
 use crate::{Egress, clock};
 
@@ -96,6 +99,7 @@ struct Shared {
     ticket_uses: Mutex<TicketCounter>,
     /// When each object was last leased on the edge.
     cached: Mutex<HashMap<OldObject, Instant>>,
+    watchers: Mutex<Watchers>,
     edge_bytes: AtomicU64,
     edge_requests: AtomicU64,
     sent_bytes: AtomicU64,
@@ -129,6 +133,7 @@ impl Rewind {
             is_taken_down: false.into(),
             ticket_uses,
             cached,
+            watchers: Mutex::default(),
             edge_bytes,
             edge_requests,
             sent_bytes,
@@ -192,6 +197,11 @@ impl Rewind {
     /// Counts what its calls to the other origin cost.
     pub fn earmark(&self) -> &Earmark {
         &self.0.earmark
+    }
+
+    /// Who is watching. Call it about once a second.
+    pub fn audience(&self) -> OldVideoAudience {
+        self.0.watchers.lock().count(clock::now())
     }
 
     /// How it stands.

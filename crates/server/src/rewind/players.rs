@@ -51,12 +51,17 @@ impl Rewind {
                 return match ticket.map_or(Some(Ok(())), |it| self.ticket_counter().count(now, it))
                 {
                     // No answer may be repeated, since each segment is billed as it is asked about.
-                    Some(Ok(())) => Ok(PlayerGrant {
-                        rendition,
-                        too_dear,
-                        lasts: TimeDelta::ZERO,
-                        is_billed: false,
-                    }),
+                    Some(Ok(())) => {
+                        if request.rendition.is_some() {
+                            self.0.watchers.lock().note_player(now, address, session);
+                        }
+                        Ok(PlayerGrant {
+                            rendition,
+                            too_dear,
+                            lasts: TimeDelta::ZERO,
+                            is_billed: false,
+                        })
+                    }
                     Some(Err(why)) => {
                         self.0.budget.release(holder);
                         Err(PlayerRefusal::Ticket(why))

@@ -71,6 +71,7 @@ pub struct Server {
     calendar: clock::Calendar,
     next_sharing: Instant,
     awaiting_leases: usize,
+    old_video: crate::rewind::OldVideoAudience,
     events: VecDeque<Event>,
     /// If it is one stream of many.
     member: Option<Member>,
@@ -98,6 +99,7 @@ impl Server {
             calendar: clock::Calendar::default(),
             next_sharing: Instant::LONG_AGO,
             awaiting_leases: 0,
+            old_video: Default::default(),
             events: VecDeque::new(),
             member: None,
             last_called: Instant::LONG_AGO,
@@ -270,6 +272,7 @@ impl Server {
         let sample = origin.poll_screens(clock::now());
         self.awaiting_leases = origin.awaiting_leases(clock::now());
         self.pipeline.survey(origin);
+        self.old_video = self.pipeline.rewind().map(|it| it.audience()).unwrap_or_default();
         sample
     }
 
@@ -292,6 +295,8 @@ impl Server {
             renditions: origin.renditions(),
             awaiting_leases: self.awaiting_leases,
             hls_players: origin.hls_players(),
+            old_video: self.old_video,
+            is_replay: false,
             edge_leases: origin.edge_stats(edge::Server::Edge),
             own_leases: origin.edge_stats(edge::Server::Origin),
             max_delay: origin.max_delay(),
@@ -299,6 +304,25 @@ impl Server {
             sent: self.driver.sent(),
             share_of_http: self.member.as_ref().map_or(1.0, |it| it.share_of_common),
             drops: self.driver.drops().clone(),
+        }
+    }
+
+    /// How it stands once it has [run](Self::run). Its role then stands still, with viewers who have gone.
+    pub fn replay_snapshot(&mut self) -> Snapshot {
+        let (sent, last) = (self.driver.socket_mut().egress().sent(), self.snapshot());
+        let ended = |it| edge::EdgeStats { granted: Rate::ZERO, leases: Default::default(), ..it };
+        Snapshot {
+            audience: Default::default(),
+            renditions: last.renditions.iter().map(|it| (it.0, Default::default())).collect(),
+            stats: swarmcast_proto::OriginStats { children: 0, ..last.stats },
+            awaiting_leases: 0,
+            hls_players: 0,
+            old_video: self.pipeline.rewind().map(|it| it.audience()).unwrap_or_default(),
+            is_replay: true,
+            edge_leases: ended(last.edge_leases),
+            own_leases: ended(last.own_leases),
+            sent,
+            ..last
         }
     }
 

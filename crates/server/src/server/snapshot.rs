@@ -29,6 +29,10 @@ pub struct Snapshot {
     pub awaiting_leases: usize,
     /// HLS players that hold leases.
     pub hls_players: usize,
+    /// Those who watched old video at the last survey.
+    pub old_video: crate::rewind::OldVideoAudience,
+    /// The broadcast is over, and only its replay is served.
+    pub is_replay: bool,
     /// The leases on the edge.
     pub edge_leases: EdgeStats,
     /// The leases on its own port.

@@ -254,7 +254,8 @@ impl Hls {
             if let Some(referral) = self.refer(request) {
                 return referral;
             }
-            let exists = || request.segment().is_none_or(|it| self.recipe(it.folder, it.name).is_some());
+            let exists =
+                || request.segment().is_none_or(|it| self.recipe(it.folder, it.name).is_some());
             let (answer, grant) =
                 shared.admission.get(uri, caller, exists).await.ok_or(Refusal::NOT_FOUND)?;
             if grant.is_some_and(|it| !it.is_billed) {

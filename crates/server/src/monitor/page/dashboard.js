@@ -1,6 +1,6 @@
 // Fetches the origin's readings each second, and keeps the page up to date.
 
-import { headlines, matchColumns, warningsOf } from "./overview.js";
+import { headlines, matchColumns, stateOf, totalsOf, warningsOf } from "./overview.js";
 import { groupColumns, panels, reasonColumns, renditionColumns } from "./panels.js";
 import { plot } from "./plot.js";
 
@@ -10,12 +10,12 @@ const LEAST_SPAN_MS = 60_000;
 const LOST_AFTER_MS = 5000;
 // Of a server with many matches, the page shows all, or the one that its address names.
 const stream = new URLSearchParams(location.search).get("stream");
-const LOST = stream
-  ? "This match is idle or over, or its server is not answering."
-  : "The origin is not answering. These are the last figures that it gave.";
+const LOST = "The server is not answering. These are the last figures that it gave.";
 
 const byId = (id) => document.getElementById(id);
 let readings = [];
+// That match's row, or null if the server has no such match.
+let match;
 let heard = performance.now();
 // The time that the pointer is at, and how each panel turns a place into a time.
 let pointer = null;
@@ -82,6 +82,7 @@ function drawOverview(latest) {
   const tile = ({ title, figure, aside }) =>
     element("div", element("dt", title), element("dd", figure), element("dd", aside));
   const tiles = latest && "viewers" in latest ? headlines(latest) : [];
+  if (!latest && match && byId("unlock").hidden) tiles.push(...totalsOf(match));
   byId("headlines").replaceChildren(...tiles.map(tile));
   byId("matches").hidden = !latest?.streams;
   drawTable("matches", matchColumns, latest?.streams);
@@ -97,12 +98,17 @@ function reasons({ screens }) {
 function draw() {
   const locked = !byId("unlock").hidden;
   const lost = !locked && performance.now() - heard > LOST_AFTER_MS;
-  const latest = locked ? undefined : readings.at(-1);
+  // Only a match that is running has readings of the present.
+  const isIdle = match !== undefined && !match?.reading;
+  const latest = locked || isIdle ? undefined : readings.at(-1);
+  if (match) document.querySelector("h1").textContent = match.title;
   byId("state").textContent = lost
     ? "no answer"
     : locked
       ? "locked"
-      : (latest?.state ?? "connecting");
+      : isIdle
+        ? stateOf(match)
+        : (latest?.state ?? "connecting");
   byId("state").className = lost ? "lost" : latest?.ready ? "ready" : "";
   const warnings = lost ? [LOST] : latest ? warningsOf(latest) : [];
   // Left alone when it has not changed, so that a screen reader does not say it again.
@@ -112,7 +118,7 @@ function draw() {
   document.title = `${warnings.length ? "⚠ " : ""}Swarmcast`;
   drawOverview(latest);
   byId("panels").hidden = !latest || "streams" in latest;
-  byId("panels").classList.toggle("stale", lost);
+  for (const id of ["panels", "headlines", "matches"]) byId(id).classList.toggle("stale", lost);
   drawTable("reasons", reasonColumns, latest && reasons(latest));
   drawTable("groups", groupColumns, latest?.screens?.groups);
   byId("renditions").hidden = !latest?.renditions;
@@ -123,16 +129,28 @@ function draw() {
   }
 }
 
-async function fetchReadings() {
-  const query = { after_ms: readings.at(-1)?.time_ms ?? 0, ...(stream && { stream }) };
+async function ask(path) {
   const { token } = sessionStorage;
-  const response = await fetch(`readings?${new URLSearchParams(query)}`, {
+  const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},
-    // The first fetch may bring hours of them.
+    // The first fetch may bring hours of readings.
     signal: AbortSignal.timeout(readings.length ? LOST_AFTER_MS : 60_000),
   });
   byId("unlock").hidden = response.status !== 401;
   byId("refusal").hidden = !token;
+  return response;
+}
+
+async function fetchMatch() {
+  const response = await ask(`streams/${encodeURIComponent(stream)}`);
+  if (!response.ok) return;
+  match = await response.json();
+  if (!match?.reading) heard = performance.now();
+}
+
+async function fetchReadings() {
+  const query = { after_ms: readings.at(-1)?.time_ms ?? 0, ...(stream && { stream }) };
+  const response = await ask(`readings?${new URLSearchParams(query)}`);
   const fresh = response.ok ? await response.json() : [];
   if (fresh.length || response.status === 401) heard = performance.now();
   if (fresh.length) {
@@ -144,7 +162,7 @@ async function fetchReadings() {
 
 async function poll() {
   // A failure shows as silence, and the next try may find the origin restarted.
-  await fetchReadings().catch(() => {});
+  await Promise.allSettled([fetchReadings(), stream && fetchMatch()]);
   setTimeout(poll, 1000);
   draw();
 }

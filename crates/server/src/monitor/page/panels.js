@@ -4,7 +4,7 @@ const digits = (value, most) => value.toLocaleString("en", { maximumSignificantD
 export const count = (value) => Math.round(value).toLocaleString("en");
 export const percent = (share) => `${+(share * 100).toFixed(2)}%`;
 const seconds = (value) => `${value.toFixed(1)} s`;
-const gigabytes = (bytes) => `${digits(bytes / 1e9, 3)} GB`;
+export const gigabytes = (bytes) => `${digits(bytes / 1e9, 3)} GB`;
 const money = (value) => value.toFixed(2);
 export const bits = (bytesPerSecond) => bytesPerSecond * 8;
 
@@ -197,7 +197,7 @@ export const panels = [
   },
   {
     id: "edge",
-    title: "Edge",
+    title: "Edge, estimated",
     format: rate,
     least: 4e6,
     isShown: (it) => "edge_bytes_per_second" in it,
@@ -225,14 +225,14 @@ export const panels = [
     aside: (it) => `played in ${digits(it.bill_viewer_hours, 3)} viewer-hours`,
     lines: [
       { name: "Viewers", colour: "green", read: (it) => it.saved_bytes },
-      { name: "Edge", colour: "blue", read: (it) => it.bill_edge_bytes },
+      { name: "Edge, estimated", colour: "blue", read: (it) => it.bill_edge_bytes },
       { name: "Origin", colour: "violet", read: (it) => it.bill_origin_bytes },
       { name: "Relays", colour: "amber", read: (it) => it.bill_relay_bytes },
     ],
   },
   {
     id: "bill",
-    title: "The bill",
+    title: "The bill, estimated",
     format: money,
     least: 1,
     aside: (it) =>
