@@ -19,7 +19,8 @@ def get(path, size=188, **headers):
 @attack(on_viewer=True, viewer_flags=("--allow-origin", ALLOWED))
 def local_http(target):
     "A page that has pointed its own name at loopback, and one that asks across origins."
-    segment = "/" + get("/stream.m3u8", None)[2].decode().split()[-1]
+    playlist = "/" + get("/stream.m3u8", None)[2].decode().split()[-1]
+    segment = playlist.replace("stream.m3u8", get(playlist, None)[2].decode().split()[-1])
     for path, start in ("/stream.ts", b"G"), ("/stream.m3u8", b"#EXTM3U"), (segment, b"G"):
         status, reader, body = get(path, Origin=ALLOWED)
         understood((status, reader) == (200, ALLOWED) and body.startswith(start), f"the allowed site cannot read {path}")

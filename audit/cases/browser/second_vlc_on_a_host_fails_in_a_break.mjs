@@ -1,5 +1,5 @@
-// VLC sits through a break on the HLS of `watch`. A second VLC on the same host looks like the first, so it is told of
-// segments that are too old. It is refused them, and gives up. P41. The first is the control.
+// VLC sits through a break on the HLS of `watch`. A second VLC on the same host must not be taken for the first, or it
+// is told of segments that are too old, is refused them, and gives up. P41. The first is the control.
 import { PLAYERS, localHls } from "./hls_rig.mjs";
 import { FPS, Origin, clip, finish, framesOf, sleep } from "./rig.mjs";
 

@@ -38,7 +38,8 @@ def by_ffmpeg(target):
 
 def by_the_start_tag():
     """The age of the segment that EXT-X-START points into, or else of the third from the end."""
-    text = urllib.request.urlopen(SITE + "stream.m3u8", timeout=45).read().decode()
+    playlist = SITE + urllib.request.urlopen(SITE + "stream.m3u8", timeout=45).read().decode().split()[-1]
+    text = urllib.request.urlopen(playlist, timeout=45).read().decode()
     segments, start = re.findall(r"EXTINF:([\d.]+),\n(.*)", text), re.search(r"TIME-OFFSET=([\d.]+)", text)
     ends = [sum(float(length) for length, _ in segments[: n + 1]) for n in range(len(segments))]
     name = (
@@ -46,7 +47,7 @@ def by_the_start_tag():
         if start
         else segments[-3:][0][1]
     )
-    open(path("segment.ts"), "wb").write(urllib.request.urlopen(SITE + name).read())
+    open(path("segment.ts"), "wb").write(urllib.request.urlopen(playlist.replace("stream.m3u8", name)).read())
     handed = time.time()
     return age(pictures("segment.ts")[0], handed)
 

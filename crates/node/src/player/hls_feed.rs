@@ -4,7 +4,6 @@
 //! listed, or it takes seconds longer to go on, while a newcomer must not begin on them. See journal 2852.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use swarmcast_proto::{Generation, Instant, TimeDelta};
@@ -23,8 +22,8 @@ const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
 const FIRST_PATIENCE: TimeDelta = TimeDelta::secs(15);
 const MAX_PLAYERS: usize = 256;
 
-/// A host and a hash of the `User-Agent`. HTTP tells players apart no better.
-pub type PlayerId = (IpAddr, u64);
+/// It is drawn for each player that opens the stream, and names the folder of its playlists.
+pub type PlayerId = u64;
 
 /// A request for the playlist that is being held.
 #[derive(Clone, Copy)]
@@ -45,8 +44,6 @@ struct Player {
     heard: Instant,
     /// The first segment that it is told of.
     first: u64,
-    /// The segment after the newest that it has fetched.
-    unfetched: u64,
     /// How many segments there were when it was last given each playlist.
     listed: BTreeMap<Option<u8>, u64>,
 }
@@ -145,8 +142,7 @@ impl HlsFeed {
         let playlist = self.segments.playlist_from(first)?;
         if self.players.len() < MAX_PLAYERS {
             let listed = [(poll.variant, next)].into();
-            self.players
-                .insert(poll.player, Player { heard: now, first, unfetched: first, listed });
+            self.players.insert(poll.player, Player { heard: now, first, listed });
         }
         Some(playlist)
     }
@@ -164,18 +160,14 @@ impl HlsFeed {
         Some(self.segments.placeholder_before(self.first_fresh))
     }
 
-    /// One that is too old goes only to a player that was told of it and has yet to get that far.
-    /// Whoever else asks is a second player that looks like the first.
+    /// One that is too old goes only to a player that was told of it.
     pub fn segment(&mut self, now: Instant, player: PlayerId, number: u64) -> Option<Arc<[u8]>> {
         self.advance(now);
         self.heard = Some(now);
         let bytes = self.segments.segment(number)?;
         let mut least = self.first_fresh;
         if let Some(player) = self.players.get_mut(&player) {
-            // After the end there is nothing newer to go on with, for the slower of two that look alike.
-            least =
-                least.min(if self.segments.has_ended() { player.first } else { player.unfetched });
-            (player.heard, player.unfetched) = (now, player.unfetched.max(number + 1));
+            (player.heard, least) = (now, least.min(player.first));
         }
         (number >= least).then_some(bytes)
     }
@@ -196,10 +188,6 @@ mod tests {
         now: Instant,
         seq: u32,
         keyframe_seconds: u32,
-    }
-
-    fn id(player: u64) -> PlayerId {
-        (IpAddr::from([127, 0, 0, 1]), player)
     }
 
     impl Rig {
@@ -227,7 +215,7 @@ mod tests {
         }
 
         fn request(&self, player: u64) -> Poll {
-            let (player, began, patience) = (id(player), self.now, TimeDelta::secs(5));
+            let (began, patience) = (self.now, TimeDelta::secs(5));
             let listed = self.feed.listed(player, None);
             Poll {
                 player,
@@ -235,7 +223,7 @@ mod tests {
                 began,
                 listed,
                 patience,
-                counts_segments: player == id(CHROMIUM),
+                counts_segments: player == CHROMIUM,
             }
         }
 
@@ -251,7 +239,7 @@ mod tests {
         }
 
         fn gets(&mut self, player: u64, number: u64) -> bool {
-            self.feed.segment(self.now, id(player), number).is_some()
+            self.feed.segment(self.now, player, number).is_some()
         }
     }
 
@@ -264,7 +252,6 @@ mod tests {
             assert_eq!(rig.poll(1), Some((0..10).collect()));
         }
         assert!(!rig.gets(2, 9) && rig.gets(1, 9));
-        assert!(!rig.gets(1, 7), "a second player that looks the same got old video");
         rig.play(4);
         assert_eq!(rig.poll(2), Some((10..13).collect()));
         assert_eq!(rig.poll(1), Some((1..13).collect()));

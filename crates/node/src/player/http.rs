@@ -1,5 +1,6 @@
 //! Serves the stream to media players, as one endless HTTP response each, or as HLS.
 
+use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -57,8 +58,6 @@ struct Audience {
     short_segments: HlsFeed,
     keyframe_segments: HlsFeed,
     variants: Variants,
-    /// When a player last got segments listed at the top address. It would not expect variants there.
-    gave_single: Option<Instant>,
 }
 
 impl Audience {
@@ -77,15 +76,7 @@ impl Audience {
             None if is_script => feed.placeholder(now, poll)?,
             segments => segments?,
         };
-        if poll.variant.is_none() {
-            let must_be_single =
-                self.gave_single.is_some_and(|at| now - at < PLAYLIST_PATIENCE * 2);
-            match self.variants.playlist().filter(|_| !must_be_single) {
-                Some(variants) => return Some(variants),
-                None => self.gave_single = Some(now),
-            }
-        }
-        Some(segments)
+        Some(if request.opens_hls() { self.variants.playlist(poll.player) } else { segments })
     }
 }
 
@@ -213,10 +204,10 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     match request.resource {
         _ if request.method == Method::Options => request.answer_preflight(&mut stream),
         Resource::Stream(format) => serve_stream(stream, &request, format, peer, shared),
-        Resource::Playlist => serve_playlist(stream, &request, peer, shared),
+        Resource::Playlist => serve_playlist(stream, &request, shared),
         Resource::Segment(number) => {
             let mut audience = shared.audience.lock();
-            let (now, player) = (clock::now(), (peer.ip(), request.user_agent.hash));
+            let (now, player) = (clock::now(), request.player.unwrap_or_default());
             let feed = audience.feed(&request);
             let (segment, absence) = (feed.segment(now, player, number), feed.absence());
             if let Some(id) = request.variant {
@@ -231,14 +222,14 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     }
 }
 
-fn serve_playlist(
-    mut stream: TcpStream,
-    request: &Request,
-    peer: SocketAddr,
-    shared: &Shared,
-) -> io::Result<()> {
-    let UserAgent { hash, patience, counts_segments, .. } = request.user_agent;
-    let (began, player, variant) = (clock::now(), (peer.ip(), hash), request.variant);
+fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
+    let UserAgent { patience, counts_segments, .. } = request.user_agent;
+    let began = clock::now();
+    // An opener is given no segments yet, so its next request must not wait for more.
+    let (player, variant) = match request.opens_hls() {
+        true => (RandomState::new().hash_one(()), Some(u8::MAX)),
+        false => (request.player.unwrap_or_default(), request.variant),
+    };
     let listed = shared.audience.lock().feed(request).listed(player, variant);
     let poll = Poll { player, variant, began, listed, patience, counts_segments };
     while !has_left(&stream, &shared.connections)? {

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use swarmcast_media::Format;
 
 use super::Access;
+use super::hls_feed::PlayerId;
 use super::user_agent::UserAgent;
 
 pub const MAX_REQUEST_BYTES: usize = 8 << 10;
@@ -20,6 +21,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct Request {
     pub(super) resource: Resource,
+    /// The one in whose folder it is.
+    pub(super) player: Option<PlayerId>,
     /// The rendition whose variant of HLS it is for.
     pub(super) variant: Option<u8>,
     pub(super) method: Method,
@@ -60,7 +63,16 @@ impl Resource {
     }
 }
 
-/// Each variant has its playlist and segments in a folder such as `/r1`.
+/// Each HLS player has a folder such as `/p3f`.
+fn split_player(path: &str) -> (Option<PlayerId>, &str) {
+    let in_folder = || {
+        let (id, rest) = path.split_at(path.strip_prefix("/p")?.find('/')? + 2);
+        Some((Some(PlayerId::from_str_radix(&id[2..], 16).ok()?), rest))
+    };
+    in_folder().unwrap_or((None, path))
+}
+
+/// In that, each variant has its playlist and segments in a folder such as `/r1`.
 fn split_variant(path: &str) -> (Option<u8>, &str) {
     match path.as_bytes() {
         [b'/', b'r', id @ b'0'..=b'9', b'/', ..] => (Some(id - b'0'), &path[3..]),
@@ -111,14 +123,20 @@ impl Request {
             Some("OPTIONS") => Method::Options,
             _ => return Err("501 Not Implemented"),
         };
-        let (variant, path) = split_variant(request.path.unwrap_or_default());
+        let (player, path) = split_player(request.path.unwrap_or_default());
+        let (variant, path) = split_variant(path);
         let resource = Resource::at(path).ok_or("404 Not Found")?;
         let (knows_chunks, origin) = (request.version > Some(0), origin.map(String::from));
         let [name, icy, encodings] =
             ["User-Agent", "Icy-MetaData", "Accept-Encoding"].map(|it| header(it).ok().flatten());
         let user_agent =
             UserAgent::new(name.unwrap_or_default(), icy.is_some(), encodings.unwrap_or_default());
-        Ok(Some(Self { resource, variant, method, knows_chunks, user_agent, origin }))
+        Ok(Some(Self { resource, player, variant, method, knows_chunks, user_agent, origin }))
+    }
+
+    /// Whether a request for a playlist is at the top address.
+    pub(super) fn opens_hls(&self) -> bool {
+        self.player.is_none() && self.variant.is_none()
     }
 
     /// Replies with a body that is complete.

@@ -1,7 +1,5 @@
 //! How HLS players differ, as far as their requests show. No one answer suits all: see journal 2853 and 2855.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-
 use swarmcast_proto::TimeDelta;
 
 /// hls.js waits 10 s for a playlist, and ExoPlayer 8 s.
@@ -11,7 +9,6 @@ const LONG_PATIENCE: TimeDelta = TimeDelta::secs(30);
 
 #[derive(Clone, Copy, Debug)]
 pub struct UserAgent {
-    pub hash: u64,
     /// It may show nothing of a segment that has no keyframe, as Shaka does.
     pub is_browser: bool,
     /// It fails on a live playlist of fewer than three segments, as Chromium's own does.
@@ -29,7 +26,6 @@ impl UserAgent {
         // VLC goes on sooner if it is not answered in a stall. See journal 73.
         let is_patient = is_ffmpeg || name.contains("VLC");
         Self {
-            hash: BuildHasherDefault::<DefaultHasher>::default().hash_one(name),
             counts_segments: is_chromiums,
             is_browser: name.starts_with("Mozilla/"),
             patience: if is_patient { LONG_PATIENCE } else { SHORT_PATIENCE },

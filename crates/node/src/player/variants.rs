@@ -5,14 +5,17 @@
 //! to a lower variant has been told to, and the viewer follows it. See journal 112.
 
 use std::collections::BTreeMap;
-use std::fmt::Write;
 
-use swarmcast_proto::{Instant, Rendition, TimeDelta};
+use swarmcast_proto::{Instant, Rate, Rendition, TimeDelta};
+
+use super::hls_feed::PlayerId;
 
 /// Players try several variants as they start, so only a choice that lasts this long counts.
 const SETTLING: TimeDelta = TimeDelta::secs(8);
 /// `BANDWIDTH` is the peak, as MPEG-TS, and we know the mean, as CMAF.
 const PEAK_FACTOR: f64 = 1.3;
+/// A variant must state one, though a player that has no other makes no choice by it.
+const UNKNOWN_BITRATE: Rate = Rate::kbps(2_000);
 
 #[derive(Default)]
 pub struct Variants {
@@ -23,14 +26,18 @@ pub struct Variants {
 }
 
 impl Variants {
-    /// `None` for a stream of one rendition.
-    pub fn playlist(&self) -> Option<String> {
-        let mut text = String::from("#EXTM3U\n");
-        for Rendition { id, bitrate } in &self.renditions {
+    /// It sends a `player` to a folder of its own, since two on one host are otherwise alike.
+    pub fn playlist(&self, player: PlayerId) -> String {
+        let variant = |bitrate: Rate, folder: String| {
             let peak = 8 * bitrate.scaled(PEAK_FACTOR).as_bytes_per_sec();
-            let _ = writeln!(text, "#EXT-X-STREAM-INF:BANDWIDTH={peak}\nr{id}/stream.m3u8");
-        }
-        (self.renditions.len() > 1).then_some(text)
+            format!("#EXT-X-STREAM-INF:BANDWIDTH={peak}\np{player:x}/{folder}stream.m3u8\n")
+        };
+        let variants = match &self.renditions[..] {
+            [] => variant(UNKNOWN_BITRATE, String::new()),
+            [only] => variant(only.bitrate, String::new()),
+            all => all.iter().map(|it| variant(it.bitrate, format!("r{}/", it.id))).collect(),
+        };
+        format!("#EXTM3U\n{variants}")
     }
 
     /// If the player keeps to this `rendition`, it will ask again within `absence`.
@@ -51,8 +58,6 @@ impl Variants {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::Rate;
-
     use super::*;
 
     fn variants() -> Variants {

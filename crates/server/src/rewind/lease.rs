@@ -9,7 +9,7 @@ use swarmcast_proto::{GenerationId, IpPrefix, TicketPolicy, TicketUse, TimeDelta
 
 use super::budget::{Applicant, Cost, LEASE_TIME};
 use super::name::{OldObject, parse_id};
-use super::plan::{Place, plan, unfinished_group};
+use super::plan::{Place, holds, plan, unfinished_group};
 use super::tickets::Question;
 use super::{CACHED_TIME, Refusal, Rewind};
 use crate::clock;
@@ -95,7 +95,9 @@ impl Rewind {
             (Place::After(last), Some(it)) => {
                 progress.may_lack_runs() && it.first.epoch.run() != last.epoch.run()
             }
-            _ => false,
+            (Place::At(date) | Place::AtOrBefore(date), Some(_)) => {
+                progress.may_lack_runs() && !holds(&self.0.archive.index(), date)
+            }
         })
     }
 

@@ -55,6 +55,11 @@ pub fn unfinished_group(index: &Index, place: Place) -> Vec<(OldObject, u64)> {
     objects.filter(|(it, _)| it.first.seq + it.count - 1 > last.seq).take(MOST_OBJECTS).collect()
 }
 
+/// Whether there is video of this `date`.
+pub fn holds(index: &Index, date: TimeDelta) -> bool {
+    index.storyline(0).groups().any(|it| (it.date..it.date + it.length).contains(&date))
+}
+
 fn cut(index: &Index, group: &Group) -> impl Iterator<Item = (OldObject, u64)> {
     let mut objects: Vec<(OldObject, u64)> = Vec::new();
     for entry in index.entries(group.first, group.count).unwrap_or_default() {

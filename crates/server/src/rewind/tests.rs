@@ -277,6 +277,10 @@ fn an_origin_whose_copy_was_interrupted_takes_no_viewer_on_to_another_run() {
     let after = |id| paths(&rewind, &format!("after={}&rendition=1", spell(id)));
     assert!(!after(ids.next().unwrap()).unwrap().is_empty());
     assert!(matches!(after(ids.next_back().unwrap()), Err(Refusal::NotHere)));
+    let span = rewind.archive().index().span().unwrap();
+    let at = |date: TimeDelta| paths(&rewind, &format!("at={}", date.as_millis()));
+    assert!(!at(span.start).unwrap().is_empty());
+    assert!(matches!(at(span.start + (span.end - span.start) / 2), Err(Refusal::NotHere)));
 }
 
 #[test]

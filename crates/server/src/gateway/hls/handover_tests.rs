@@ -48,6 +48,8 @@ struct Day {
     players: Vec<Player>,
     /// The newest piece that the cache has had, while all players are behind one.
     cached: Option<Cursor>,
+    /// The run and the generations of every address that either origin has had in a playlist.
+    contents: BTreeMap<String, Vec<(u64, std::ops::Range<u32>)>>,
 }
 
 impl Day {
@@ -86,7 +88,26 @@ impl Day {
                     self.reload(nth, side);
                 }
             }
+            if tick % 20 == 0 {
+                self.check_addresses();
+            }
             self.tick += 1;
+        }
+    }
+
+    /// Any cache keeps a segment by its address, whichever origin it asks.
+    fn check_addresses(&mut self) {
+        for Origin { index, .. } in &self.origins {
+            let listed = segments(&media_of_edition(index, 0, 0, index.edition.id));
+            for (number, (.., address)) in listed.into_iter().rev().take(8) {
+                let pieces = index.timelines[0].pieces.iter();
+                let own = pieces.filter(|it| index.edition.number(it, 0) == number as u64);
+                let content = Vec::from_iter(own.map(|it| (it.epoch().nonce, it.seqs.clone())));
+                if !address.contains(PLACEHOLDER_FOLDER) {
+                    let earlier = self.contents.entry(address).or_insert(content.clone());
+                    assert_eq!(*earlier, content, "seed {}: one address, two segments", self.seed);
+                }
+            }
         }
     }
 

@@ -154,6 +154,10 @@ fn write_groups(
 /// The master playlist `text`, and then its variants again as they are in the other origin's `folder`.
 /// Players turn to those when the first fail. See journal 2658.
 pub(super) fn with_backup(text: &str, folder: &str) -> String {
+    // Shaka would reach the backup by way of another language. See journal 3153.
+    if text.matches("#EXT-X-MEDIA:TYPE=AUDIO").count() > 1 {
+        return text.into();
+    }
     let groups = ["audio", "subtitles", "closed-captions"];
     let rename = |line: String, it| line.replace(&format!("=\"{it}\""), &format!("=\"{it}-2\""));
     let is_copied = |line: &&str| match line.split_once(':') {

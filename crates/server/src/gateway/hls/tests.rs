@@ -479,6 +479,8 @@ fn a_backup_variant_takes_its_sound_from_the_other_origin_too() {
     let own = |folder| format!("#EXTM3U\n#EXT-X-VERSION:3\n{}", variant("audio", folder));
     let expected = own("./") + &variant("audio-2", "//b/hls/p/");
     assert_eq!(master::with_backup(&own(""), "//b/hls/p"), expected);
+    let bilingual = own("") + "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"audio\",URI=\"b.m3u8\"\n";
+    assert_eq!(master::with_backup(&bilingual, "//b/hls/p"), bilingual);
 }
 
 #[test]
