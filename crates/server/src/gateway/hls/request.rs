@@ -4,7 +4,6 @@ use std::net::IpAddr;
 
 use hyper::Uri;
 
-use super::Hls;
 use super::admission::{Caller, QUESTION};
 use super::names::SegmentPath;
 
@@ -33,6 +32,6 @@ pub(in crate::gateway) struct Request<'a> {
 impl Request<'_> {
     /// The segment that it asks for, or asks about.
     pub(super) fn segment(&self) -> Option<SegmentPath<'_>> {
-        SegmentPath::parse(self.uri.path().strip_prefix(Hls::PREFIX)?.trim_end_matches(QUESTION))
+        SegmentPath::parse(self.uri.path().strip_prefix("/hls/")?.trim_end_matches(QUESTION))
     }
 }
