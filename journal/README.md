@@ -1182,6 +1182,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3954. The audit of 0.6.0](3954-the-audit-of-0-6-0.md)
 - [4000. A gate of rates](4000-a-gate-of-rates.md)
 - [4001. What the checks of 0.6.0 left untraced](4001-what-the-last-checks-left-untraced.md)
+- [4250. The edge's bill is its log](4250-the-bill-is-the-edges-log.md)
+- [4251. An earlier release sets the bill aside](4251-an-earlier-release-sets-the-bill-aside.md)
+- [4252. Counting those who watch old video](4252-counting-those-who-watch-old-video.md)
+- [4253. HLS output: three fixes, and two that need a shared log](4253-hls-after-faults-what-is-left.md)
 - [4300. One script for old engines and new](4300-one-script-for-old-engines.md)
 - [4301. One speed on televisions and in WebKit](4301-one-speed.md)
 - [4302. Two old pictures that no page can remove](4302-two-old-pictures-that-stay.md)
