@@ -12,4 +12,4 @@
 Both 0.5 and 0.6 rename a bill that they cannot read to `bill.damaged`, say so, and count from zero. This release takes in such a file if it is sound, and deletes it once the whole has been saved.
 The guess stays only for parts that 0.6 made, since 0.5 may already have gone on from those.
 
-Two other faults of the bill remain, and are said where they arise. `report` leaves out, with a warning, [what one of a pair has voided](3803-a-report-dropped-an-earlier-bill.md). [A starved origin](3807-a-paused-origin-billed-its-pause.md) counts too few viewer-hours, which are now called an estimate.
+Two other faults of the bill remain, and are said where they arise. `report` leaves out, with a warning, [what one of a pair has voided](3803-a-report-dropped-an-earlier-bill.md). [A starved origin](3807-a-pause-was-billed.md) counts too few viewer-hours, which are now called an estimate.
