@@ -28,7 +28,7 @@ Sizes are of `swarmcast.wasm`, gzipped. It was 340.0 kB.
 
 With inlining, `-Os` and `-Oz` left 1.6 to 1.7 kB more. Reordering the functions cost 8 to 11 kB. [Journal 220](220-what-no-browser-runs.md) turned `wasm-opt` down for its size, but it is now needed anyway:
 Rust's own library comes compiled with bulk memory and sign extension, which 69 lacks. Building that library from source would need a second toolchain on most machines.
-The lowered `memory.copy` is a loop over bytes. Only browsers with no SIMD run it, and its cost was not measured. The page is now 393 kB.
+The lowered `memory.copy` is a loop over bytes. Browsers with no SIMD run it, and the opening does in all. Its cost was not measured. The page is now 393 kB.
 
 ## What only the real engines showed
 
@@ -41,5 +41,5 @@ The lowered `memory.copy` is a loop over bytes. Only browsers with no SIMD run i
 
 ## The fallback
 
-A list of features can never be whole. So `isSupported()` checks what is known to be needed, and every other failure leads to the fallback by its effect: a session that throws, a worker that fails, a core that crashes, or video that comes and is not shown.
+A list of features can never be whole. So `isSupported()` checks what is known to be needed, and every other failure leads to the fallback by its effect: a session that throws, a worker that fails or never answers, a core that crashes, or video that comes and is not shown.
 `web/test/breakage.test.js` breaks each.

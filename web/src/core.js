@@ -3,10 +3,7 @@
 import { readCore, readOpening } from "#core-source";
 import WORKER_SOURCE from "../core/worker.txt";
 import { trusted } from "./content-policy.js";
-
-/** A module with one function, which returns `i8x16.splat(0)`. */
-const USES_SIMD =
-  "\0asm\x01\0\0\0\x01\x05\x01\x60\0\x01\x7b\x03\x02\x01\0\x0a\x08\x01\x06\0\x41\0\xfd\x0f\x0b";
+import { hasSimd } from "./simd.js";
 
 let compiling;
 let compilingOpening;
@@ -38,9 +35,8 @@ async function compileFrom(source) {
 export class FailedDownload extends Error {}
 
 async function compile() {
-  const hasSimd = WebAssembly.validate(Uint8Array.from(USES_SIMD, (it) => it.charCodeAt(0)));
   try {
-    return await compileFrom(await readCore(hasSimd));
+    return await compileFrom(await readCore(hasSimd()));
   } catch (error) {
     throw error instanceof WebAssembly.CompileError ? error : new FailedDownload(error);
   }

@@ -120,7 +120,7 @@ export class Swarmcast {
   }
 
   get [IS_AT_FAULT]() {
-    return this.#hasCrashed || Boolean(this.#session?.isFed);
+    return this.#hasCrashed || Boolean(this.#session?.owesPicture);
   }
 
   on(event, handler) {

@@ -2,6 +2,7 @@
 
 import { openConnection } from "./edge.js";
 import { HeadStart } from "./head-start.js";
+import { hasSimd } from "./simd.js";
 import { withTicket } from "./ticket.js";
 
 const player = document.querySelector("swarmcast-player");
@@ -13,12 +14,14 @@ const add = (name, fields) =>
   document.head.append(Object.assign(document.createElement(name), fields));
 const preload = (href) => add("link", { rel: "preload", href, as: "fetch", crossOrigin: "" });
 
+const core = hasSimd() ? "swarmcast.wasm" : "swarmcast-portable.wasm";
+
 // The first download gets the page's own connection, and so comes a round trip sooner. It goes to the
 // largest file that the first picture needs.
-preload(expectsLease ? "swarmcast-opening.wasm" : "swarmcast.wasm");
+preload(expectsLease ? "swarmcast-opening.wasm" : core);
 add("script", { src: "swarmcast.js", fetchPriority: "high" });
 if (expectsLease) {
-  preload("swarmcast.wasm");
+  preload(core);
   // For mpegts.js, should that be needed.
   openConnection("swarmcast.js");
 }

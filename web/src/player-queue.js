@@ -5,7 +5,8 @@ import { loadTransmuxer, mpegts } from "./transmuxer.js";
 export class PlayerQueue {
   /** @type {(() => void)[]} */
   #waiting = [];
-  #holds = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #hold;
   #awaitsLibrary = false;
   #onFailure;
 
@@ -18,23 +19,28 @@ export class PlayerQueue {
   awaitLibrary() {
     if (mpegts || this.#awaitsLibrary) return;
     this.#awaitsLibrary = true;
-    loadTransmuxer().then(this.#hold(), this.#onFailure);
+    const goOn = () => {
+      this.#awaitsLibrary = false;
+      this.release();
+    };
+    loadTransmuxer().then(goOn, this.#onFailure);
   }
 
   /** @param {number} seconds */
   holdFor(seconds) {
-    if (seconds > 0) setTimeout(this.#hold(), 1000 * seconds);
+    if (seconds > 0) this.#hold ??= setTimeout(() => this.release(), 1000 * seconds);
+  }
+
+  /** Ends a hold. */
+  release() {
+    clearTimeout(this.#hold);
+    this.#hold = undefined;
+    if (!this.#awaitsLibrary) this.#waiting.splice(0).forEach((call) => call());
   }
 
   /** @param {() => void} call */
   run(call) {
-    if (this.#holds > 0) this.#waiting.push(call);
+    if (this.#awaitsLibrary || this.#hold) this.#waiting.push(call);
     else call();
-  }
-
-  /** Returns the function that ends it. */
-  #hold() {
-    this.#holds += 1;
-    return () => --this.#holds === 0 && this.#waiting.splice(0).forEach((call) => call());
   }
 }
