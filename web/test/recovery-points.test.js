@@ -198,13 +198,14 @@ test("Chromium plays encrypted video from a keyframe that is not an IDR picture"
   const site = await stage.site(folder);
   const secure = [`--unsafely-treat-insecure-origin-as-secure=${site}`];
   const profile = await newProfile(await launch(await stage.host(), secure));
+  pretendToBe("Chromium");
+  t.after(() => pretendToBe("Firefox"));
   for (const [params, scheme] of [
     [OPEN_GOPS, "cenc"],
     [OPEN_GOPS, "cbcs"],
     ["intra-refresh=1", "cenc"],
   ]) {
     const [whole, page] = [encrypted(params, scheme), await open(profile, site)];
-    pretendToBe("Chromium");
     const points = new RecoveryPoints();
     const places = chunksOf(whole);
     const init = whole.subarray(0, places[0]);
