@@ -41,7 +41,7 @@ const FATAL = {
   "no IntersectionObserver": ["delete window.IntersectionObserver", true, /this browser/],
   "an observer that throws": [`IntersectionObserver = ${THROWS}`, false, /this browser/],
   "a worker that lacks something": [inWorker("crypto.getRandomValues = null;")],
-  "a worker that never answers": ["Worker.prototype.postMessage = () => {}"],
+  "a worker that never answers": [inWorker("self.postMessage = () => {};")],
   "a core that cannot be compiled": [
     "WebAssembly.compileStreaming = () => Promise.reject(new WebAssembly.CompileError())",
     false,
