@@ -34,6 +34,11 @@ export const trimmedMpegts = {
         onLoad({ filter: source("polyfill") }, () => ({
           contents: "export default { install() {} }",
         }));
+        // A header with no layout leaves that to the frames, and browsers heed those under any other.
+        onLoad({ filter: source("aac") }, ({ path }) => ({
+          contents: readFileSync(path, "utf8").replace("= frame.channel_config", "$& || 2"),
+          loader: "ts",
+        }));
         // These two use forms that only webpack understands.
         onLoad({ filter: source("player-engine-main-thread|transmuxer") }, ({ path }) => ({
           contents: readFileSync(path, "utf8")

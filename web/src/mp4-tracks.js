@@ -48,6 +48,19 @@ function openGaps(chunk) {
   return chunk;
 }
 
+/** The AudioSpecificConfig follows its length, which is at this place in the origin's `stsd`. */
+const configIn = (descriptions) => descriptions.subarray(78, 78 + descriptions[77]);
+const STSD = ["moov", "trak", "mdia", "minf", "stbl", "stsd"];
+
+/** Chromium refuses a layout that has no number. It is told of a usual one, and heeds the one in each frame. */
+function numberLayout(segment) {
+  for (const descriptions of segment && isChromium() ? boxesAt(segment, STSD) : []) {
+    const config = configIn(descriptions);
+    if (!(config[1] & 0x78)) config[1] |= Math.min(descriptions[33], 7) << 3;
+  }
+  return segment;
+}
+
 /** For each source buffer that a stream needs: its `type`, and how to `pick` its share of a segment. */
 export function lanesFor({ bytes, type }) {
   const [brands = []] = boxesAt(bytes, ["ftyp"]);
@@ -56,7 +69,7 @@ export function lanesFor({ bytes, type }) {
     return [{ type, pick: (segment) => segment }];
   return [
     { type: `video/mp4; codecs="${video}"`, pick: (segment) => pick(segment, true) },
-    { type: `audio/mp4; codecs="${audio}"`, pick: (segment) => openGaps(pick(segment, false)) },
+    { type: `audio/mp4; codecs="${audio}"`, pick: (segment) => numberLayout(openGaps(pick(segment, false))) },
   ];
 }
 
@@ -71,14 +84,13 @@ export const isAdts = (bytes) => bytes[0] === 0xff;
 
 /** Wraps an ADTS frame as a `chunk`, with the `init` that it needs in place of the `usual` one for the sound. */
 export function wrapAdts(frame, usual) {
-  const [rateIndex, channels] = [(frame[2] >> 2) & 15, ((frame[2] & 1) << 2) | (frame[3] >> 6)];
+  const [rateIndex, channels] = [(frame[2] >> 2) & 15, ((frame[2] & 1) << 2) | (frame[3] >> 6) || 2];
   const [init, rate] = [usual.slice(), SAMPLE_RATES[rateIndex]];
   const find = (...path) => [...boxesAt(init, ["moov", "trak", ...path])][0];
   const descriptions = find("mdia", "minf", "stbl", "stsd");
   find("mdia", "mdhd").set(words(rate), 12);
   descriptions.set(words((channels << 16) | 16, 0, rate < 65536 ? rate << 16 : 0), 32);
-  // The AudioSpecificConfig follows its length, which is at this place in what the origin writes.
-  const config = descriptions.subarray(78, 78 + descriptions[77]).fill(0);
+  const config = configIn(descriptions).fill(0);
   config.set([(((frame[2] >> 6) + 1) << 3) | (rateIndex >> 1), (rateIndex << 7) | (channels << 3)]);
 
   const [data, id] = [frame.subarray(7), numberIn(find("tkhd"), 12, 4)];

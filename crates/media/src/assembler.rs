@@ -157,8 +157,7 @@ impl Assembler {
             let sound_id = init.track(Kind::Audio).map_or(0, |it| it.id);
             if let Some(run) = sound_run(&chunk, init, offset) {
                 let timescale = u64::from(init.timescale_of(sound_id).unwrap_or(0));
-                let length =
-                    timescale * u64::from(aac::SAMPLES_PER_FRAME) / u64::from(run.sample_rate);
+                let length = timescale * u64::from(run.frame_samples) / u64::from(run.sample_rate);
                 self.pace.follow(&run, || {
                     let shortened = with_durations(&chunk.bytes, sound_id, length as u32);
                     shortened.map(|it| chunk.bytes = it).is_some()
@@ -305,10 +304,7 @@ impl Assembler {
             self.last_picture = last.dts + self.offset;
         }
         if let Some((_, ticks, adts)) = chunk.all_boxed_sound().last() {
-            let rate =
-                aac::take_adts(&mut &adts[..]).and_then(|it| it.0).map(|it| it.sample_rate());
-            let samples = i64::from(aac::SAMPLES_PER_FRAME);
-            let len = rate.map_or(0, |it| samples * TICKS_PER_S / i64::from(it));
+            let len = aac::AdtsHeader::parse(&adts).and_then(aac::AdtsHeader::ticks).unwrap_or(0);
             self.boxed_sound_end = Some(ticks.saturating_add(self.offset + len).clamp(0, 1 << 56));
         }
         self.is_unplaced = false;
@@ -324,7 +320,12 @@ fn sound_run(chunk: &Chunk, init: &Init, offset: i64) -> Option<SoundRun> {
     let Codec::Aac(config) = &init.track(Kind::Audio)?.codec else { return None };
     let span = chunk.span(Kind::Audio).map(|it| it.start + offset..it.end + offset)?;
     let frames = chunk.samples.iter().filter(|it| it.kind == Kind::Audio).count();
-    Some(SoundRun { span, frames, sample_rate: config.sample_rate() })
+    Some(SoundRun {
+        span,
+        frames,
+        frame_samples: config.frame_samples,
+        sample_rate: config.sample_rate(),
+    })
 }
 
 fn seconds(ticks: i64) -> f64 {

@@ -126,7 +126,7 @@ impl Remuxer {
                 self.video = Some(Video::H265(h265::Config::parse(data)?))
             }
             (Some(b"mp4a"), Role::Config) => {
-                self.sound = aac::Config::parse(data);
+                self.sound = aac::Config::parse(data).filter(|it| it.beyond_adts().is_none());
                 self.has_other_codec |= self.sound.is_none() && !data.is_empty();
             }
             (Some(b"avc1" | b"hvc1"), Role::Frame { keyframe, pts }) => {

@@ -68,7 +68,7 @@ pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use input_exporter::{InputExporter, Joint, PictureTime};
 pub use keyframes::KeyframeReader;
 pub use ledger::Omission;
-pub use mp4::Mp4Headers;
+pub use mp4::{Display, Mp4Headers};
 pub use mp4::{
     boxes::take_header as take_box_header, holds_chunks, is_fragmented_mp4, longest_fragment,
     picture_height, sound_tracks,

@@ -10,12 +10,12 @@ use swarmcast_proto::Generation;
 
 use crate::assembler::Placed;
 use crate::mp4::{Codec, Init, Kind};
-use crate::{Assembler, Container, h264, ts};
+use crate::{Assembler, Container, Display, h264, ts};
 
 /// What to make of a stream that is carried as CMAF. One that is MPEG-TS is never changed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Format {
-    /// MPEG-TS, unless it is encrypted or its codecs are not H.264 and AAC.
+    /// MPEG-TS, unless it is encrypted, its codecs are not H.264 and AAC, or it has settings that MPEG-TS cannot say.
     #[default]
     Ts,
     /// The chunks as they were signed, with an initialisation segment whenever that changes.
@@ -99,10 +99,22 @@ impl Remuxer {
     }
 }
 
+/// What H.264 and AAC may have that MPEG-TS cannot say, named for the broadcaster.
+pub(crate) fn beyond_ts(init: &Init) -> Option<&'static str> {
+    let turned =
+        Display::of(&init.bytes).is_turned.then_some("a picture that is rotated or flipped");
+    turned.or(init.audio.iter().find_map(|track| match &track.codec {
+        Codec::Aac(config) => config.beyond_adts(),
+        _ => None,
+    }))
+}
+
 pub(crate) fn remuxable(init: &Init) -> Option<&h264::Config> {
     let codec = |kind| init.track(kind).map(|track| &track.codec);
     match (codec(Kind::Video)?, codec(Kind::Audio)) {
-        _ if init.tracks.iter().any(|track| track.is_encrypted) => None,
+        _ if init.tracks.iter().any(|track| track.is_encrypted) || beyond_ts(init).is_some() => {
+            None
+        }
         (Codec::H264(video), Some(Codec::Aac(_)) | None) => Some(video),
         _ => None,
     }

@@ -59,13 +59,23 @@ impl PictureShape {
             fields.skip(profiles * PROFILE_BITS + levels * LEVEL_BITS, "sub_layers").ok()?;
         }
         fields.read_ue("sps_seq_parameter_set_id").ok()?;
-        if fields.read_ue("chroma_format_idc").ok()? == 3 {
+        let chroma_format = fields.read_ue("chroma_format_idc").ok()?;
+        if chroma_format == 3 {
             fields.skip(1, "separate_colour_plane_flag").ok()?;
         }
-        let mut size = || fields.read_ue("luma_samples").ok()?.try_into().ok();
+        let mut size = [fields.read_ue("width").ok()?, fields.read_ue("height").ok()?];
+        if fields.read_bit("conformance_window_flag").ok()? {
+            // The window's edges count in samples of colour.
+            let is_halved = [matches!(chroma_format, 1 | 2), chroma_format == 1];
+            for side in [0, 0, 1, 1] {
+                let edge = fields.read_ue("conf_win_offset").ok()?;
+                let samples = edge.checked_mul(1 + u32::from(is_halved[side]))?;
+                size[side] = size[side].checked_sub(samples).filter(|&it| it > 0)?;
+            }
+        }
         Some(Self {
-            width: size()?,
-            height: size()?,
+            width: size[0].try_into().ok()?,
+            height: size[1].try_into().ok()?,
             pixel_aspect: [1, 1],
             may_be_interlaced: false,
         })

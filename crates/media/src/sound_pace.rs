@@ -3,7 +3,6 @@
 //! A browser plays frames of sound one after another, and shows pictures by their timestamps. So
 //! where the sound's timestamps stray from its length, both tracks are moved to where it is heard.
 
-use crate::aac::SAMPLES_PER_FRAME;
 use crate::frame::{TICKS_PER_S, millis};
 
 /// A smaller error cannot be noticed, and may be only rounding.
@@ -20,6 +19,7 @@ pub(crate) struct SoundRun {
     /// By its timestamps.
     pub span: std::ops::Range<i64>,
     pub frames: usize,
+    pub frame_samples: u32,
     pub sample_rate: u32,
 }
 
@@ -49,7 +49,7 @@ impl SoundPace {
             let step = (wanted.abs() - TOLERANCE_TICKS).max(OVERLAP_TICKS) * wanted.signum();
             self.shift += step.clamp(-back, MAX_STEP_TICKS);
         }
-        let samples = run.frames as f64 * f64::from(SAMPLES_PER_FRAME);
+        let samples = run.frames as f64 * f64::from(run.frame_samples);
         let heard = samples * TICKS_PER_S as f64 / f64::from(run.sample_rate);
         let surplus = heard - (run.span.end - run.span.start) as f64;
         if surplus.abs() <= MAX_GAP_TICKS as f64 {
@@ -76,7 +76,12 @@ mod tests {
         for run in 0..3_600 * sample_rate / (frames * 1_024) {
             let span = stamp(heard(run)) as i64..stamp(heard(run + 1)) as i64;
             pace.follow(
-                &SoundRun { span: span.clone(), frames: frames as usize, sample_rate },
+                &SoundRun {
+                    span: span.clone(),
+                    frames: frames as usize,
+                    frame_samples: 1_024,
+                    sample_rate,
+                },
                 || true,
             );
             let error = span.start + pace.shift - heard(run) as i64;

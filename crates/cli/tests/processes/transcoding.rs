@@ -364,7 +364,7 @@ fn a_ladder_keeps_every_picture_and_its_bitrate_when_the_frame_rate_rises() {
 }
 
 #[test]
-fn a_file_whose_aac_cannot_be_packaged_is_carried() {
+fn a_file_whose_aac_has_a_program_config_element_is_broadcast() {
     let rig = Rig::new();
     record(&rig, &format!("-t 2 {H264} -c:a aac -aac_pce 1"), "match.mp4");
     rig.spawn(&format!("{ORIGIN} --input match.mp4")).succeeds();

@@ -143,9 +143,7 @@ impl Description {
             (self.codec, self.size) = (Some(init.tracks[0].codec.name()), video.size());
             let sound = |track: &mp4::Track| {
                 let Codec::Aac(config) = &track.codec else { return None };
-                let channels =
-                    [None, Some(1), Some(2), Some(3), Some(4), Some(5), Some(6), Some(8)];
-                let channels = channels.get(usize::from(config.channels)).copied().flatten();
+                let channels = config.channels();
                 let codec = Some(track.codec.name());
                 Some(Sound { language: track.language.code(), codec, channels })
             };

@@ -48,6 +48,12 @@ impl Source {
         selection: Selection,
         silence: ts::Silence,
     ) -> Option<Vec<u8>> {
+        let mut packets = self.packets(selection, silence)?;
+        ts::number_layouts(&mut packets);
+        Some(packets)
+    }
+
+    fn packets(&self, selection: Selection, silence: ts::Silence) -> Option<Vec<u8>> {
         let select = |map: ts::ProgramMap, packets: &[u8], span: Option<Range<i64>>| {
             if !map.lists_video() || map.sound_streams().next().is_some() {
                 return ts::select(&map, packets, selection);

@@ -7,7 +7,7 @@ use crate::{aac, h264};
 
 const MAX_TRACKS: usize = 16;
 /// The fixed fields of a sample entry, before its boxes.
-const VISUAL_ENTRY_BYTES: usize = 78;
+pub(super) const VISUAL_ENTRY_BYTES: usize = 78;
 const AUDIO_ENTRY_BYTES: usize = 28;
 pub(super) const ES_DESCRIPTOR: u8 = 3;
 pub(super) const DECODER_CONFIG_DESCRIPTOR: u8 = 4;

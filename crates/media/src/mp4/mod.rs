@@ -2,6 +2,7 @@
 
 pub mod boxes;
 mod chunk;
+mod display;
 mod durations;
 mod framer;
 mod heard;
@@ -15,6 +16,7 @@ mod write;
 use std::time::Duration;
 
 pub use chunk::{Chunk, Sample, longest_fragment};
+pub use display::Display;
 pub use durations::with_durations;
 pub use framer::{Framer, Unit};
 pub use heard::{HeardTracks, Mp4Headers};

@@ -9,6 +9,7 @@ mod hls_segments;
 mod keyframes;
 mod muxers;
 mod players;
+mod settings;
 mod television;
 mod tracks;
 

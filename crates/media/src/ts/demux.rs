@@ -59,6 +59,7 @@ struct Stream {
     pictures: PictureReader,
     /// The start of an audio frame, whose rest is in the next PES packet.
     partial_audio: Vec<u8>,
+    adts: aac::AdtsReader,
     /// When the next whole audio frame is due, in case it has no timestamp.
     next_audio: Option<i64>,
 }
@@ -262,8 +263,8 @@ impl Demuxer {
 impl Stream {
     fn new(track: Track) -> Self {
         let pictures = PictureReader::new(track.number);
-        let (open, end, marks_ends, partial_audio, next_audio) = Default::default();
-        Self { track, open, end, marks_ends, pictures, partial_audio, next_audio }
+        let (open, end, marks_ends, partial_audio, adts, next_audio) = Default::default();
+        Self { track, open, end, marks_ends, pictures, partial_audio, adts, next_audio }
     }
 
     /// `pts` is that of the first frame that begins in the payload.
@@ -282,7 +283,7 @@ impl Stream {
         let Some(pts) = pts.or(self.next_audio) else { return };
         bytes.extend_from_slice(payload);
         let mut rest = &bytes[..];
-        while let Some((config, data)) = aac::take_adts(&mut rest) {
+        while let Some((config, data)) = self.adts.take(&mut rest) {
             let Some(config) = config else { return out.push(Elementary::Unsupported) };
             let time_of = |nth: i64| {
                 let samples = nth * i64::from(aac::SAMPLES_PER_FRAME);

@@ -31,6 +31,7 @@ pub mod samples;
 mod scte35;
 mod select;
 mod silence;
+mod sound_layouts;
 mod sound_places;
 mod stale;
 #[cfg(test)]
@@ -64,6 +65,7 @@ pub(crate) use retimer::Retimer;
 pub(crate) use scte35::CueReader;
 pub(crate) use select::{in_whole_cycles, select};
 pub(crate) use silence::{silence_before, span_of_pictures, with_silence};
+pub(crate) use sound_layouts::number_layouts;
 pub use stale::StalePictures;
 pub(crate) use timestamped::TimestampedReader;
 
@@ -150,6 +152,7 @@ pub struct Chunk {
 pub struct Reader {
     framer: Framer,
     preamble: preamble::PreambleReader,
+    layouts: sound_layouts::SoundLayouts,
     random_access: RandomAccessDetector,
 }
 
@@ -157,7 +160,9 @@ impl Reader {
     /// Takes any number of bytes, and returns the packets that are ready.
     pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, InputError> {
         self.framer.push(bytes, |packet, place| {
-            if !self.preamble.takes(packet) {
+            if preamble::is_of_sound(packet) {
+                self.layouts.follow(packet);
+            } else if !self.preamble.takes(packet) {
                 self.random_access.push(packet, place);
             }
         })?;

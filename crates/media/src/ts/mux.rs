@@ -8,7 +8,7 @@ use super::scte35;
 use super::sound_places::{Sound, SoundPlaces};
 use crate::frame::{Language, MAX_AUDIO_TRACKS, millis};
 use crate::mp4::{Chunk, Codec, Init, Kind, Sample, Track};
-use crate::{TimedEvent, h264};
+use crate::{Display, TimedEvent, h264};
 
 pub(super) const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
 /// The header of a PES packet with no length and no timestamp.
@@ -101,6 +101,7 @@ impl Muxer {
             track.map_or(0, |it| it.edit_ticks - init.tracks[0].edit_ticks)
         };
         samples.sort_by_key(|sample| sample.dts + lag(sample.track_id));
+        let display = Display::of(&init.bytes);
         let mut boxed = chunk.events().filter(|it| it.scheme == TimedEvent::ADTS).peekable();
         for Sample { track_id, kind, dts, pts, keyframe, data, .. } in samples {
             while let Some(frame) = boxed.next_if(|it| it.time.ticks() < *dts) {
@@ -111,12 +112,8 @@ impl Muxer {
                 self.make_room_to_reorder(pts - (dts + offset), *keyframe);
                 // Another rendition may reorder more frames, and so decode them earlier.
                 self.last_dts = (dts + offset - self.dts_lead).max(self.last_dts + 1);
-                self.write_picture(
-                    &video.annex_b(data, *keyframe),
-                    *keyframe,
-                    (self.last_dts, pts),
-                    out,
-                );
+                let picture = h264::with_display(video.annex_b(data, *keyframe), &display);
+                self.write_picture(&picture, *keyframe, (self.last_dts, pts), out);
             } else if let Some(nth) = audio.iter().position(|track| track.id == *track_id)
                 && let Codec::Aac(config) = &audio[nth].codec
                 && let Some(frame) = config.adts(data)

@@ -1,17 +1,21 @@
 //! What goes before MPEG-TS that is read from its middle, if its keyframes may lack their parameter sets:
 //! the program tables, and a PES packet of those sets alone. See journal 1860.
+//! Sound whose layout came only once has such a packet too.
 //!
 //! Any decoder can use that packet as it is. Our own reader moves its sets into the next keyframe.
 
 use super::framer::Framer;
 use super::packet::Track;
 use super::parameter_sets::{PAYLOAD_BYTES, Unit, split_if_bare, units_in, write_packets};
+use super::sound_layouts::SoundLayouts;
 use super::{MapFinder, PACKET_BYTES, PAT_PID, Packet, ParameterSetKeeper, program_map};
 
 /// What follows the length in the header of that PES packet. It has no timestamp, and private data that
 /// tells it from a keyframe.
 const MARK: &[u8] = b"\x80\x01\x11\x8eparameter sets\0\0";
 const BEFORE_MARK_BYTES: usize = 6;
+const VIDEO_ID: u8 = 0xe0;
+const SOUND_ID: u8 = 0xc0;
 /// Continuity counters repeat after this many packets.
 const COUNTER_CYCLE: usize = 16;
 
@@ -27,6 +31,7 @@ pub(crate) struct PreambleKeeper {
     /// Of the video's last packet.
     counter: u8,
     sets: ParameterSetKeeper,
+    layouts: SoundLayouts,
 }
 
 impl PreambleKeeper {
@@ -39,7 +44,7 @@ impl PreambleKeeper {
             // It is not MPEG-TS so far, which is for its reader to say.
             Err(_) => *self = Self::default(),
         }
-        if self.sets.are_repeated() || self.sets.sets().is_empty() {
+        if self.layouts.is_empty() && (self.sets.are_repeated() || self.sets.sets().is_empty()) {
             return Some(0);
         }
         let unframed = (self.taken - self.framer.passed) as usize;
@@ -53,6 +58,7 @@ impl PreambleKeeper {
             self.association.truncate(if packet.starts_unit() { 0 } else { MAX_TABLE_BYTES });
             self.association.extend(packet.0);
         }
+        self.layouts.follow(packet);
         if let Some(map) = self.maps.push(packet) {
             let earlier = std::mem::replace(&mut self.video, map.leading_track());
             if earlier.map(|it| it.codec) != self.video.map(|it| it.codec) {
@@ -69,24 +75,35 @@ impl PreambleKeeper {
 
     /// Empty if the stream repeats all that a reader needs.
     pub fn preamble(&self) -> Vec<u8> {
-        let sets = self.sets.sets();
-        let Some(video) = self.video.filter(|_| !self.sets.are_repeated() && !sets.is_empty())
-        else {
-            return Vec::new();
-        };
-        let len = ((MARK.len() + sets.len()) as u16).to_be_bytes();
-        let pes = [&[0, 0, 1, 0xe0][..], &len, MARK, &sets].concat();
-        let payloads = pes.chunks(PAYLOAD_BYTES);
-        let (mut out, counter) =
-            (self.tables.clone(), self.counter.wrapping_sub(payloads.len() as u8 - 1));
-        write_packets(video.pid, counter, true, payloads, &mut out);
-        out
+        let (sets, mut out) = (self.sets.sets(), Vec::new());
+        if let Some(video) = self.video.filter(|_| !self.sets.are_repeated() && !sets.is_empty()) {
+            let pes = marked_pes(VIDEO_ID, &sets);
+            let payloads = pes.chunks(PAYLOAD_BYTES);
+            let counter = self.counter.wrapping_sub(payloads.len() as u8 - 1);
+            write_packets(video.pid, counter, true, payloads, &mut out);
+        }
+        for (pid, frame) in self.layouts.silent_frames() {
+            let pes = marked_pes(SOUND_ID, &frame);
+            write_packets(pid, 0, true, pes.chunks(PAYLOAD_BYTES).take(1), &mut out);
+        }
+        if out.is_empty() { out } else { [self.tables.clone(), out].concat() }
     }
 
     /// Gives the parameter sets that are in force to the keyframe in these packets, if it lacks its own.
     pub fn complete(&self, keyframe: &mut Vec<u8>) {
         insert_sets(keyframe, self.sets.sets());
     }
+}
+
+fn marked_pes(stream_id: u8, payload: &[u8]) -> Vec<u8> {
+    let len = ((MARK.len() + payload.len()) as u16).to_be_bytes();
+    [&[0, 0, 1, stream_id][..], &len, MARK, payload].concat()
+}
+
+/// Whether it is a preamble's packet of sound, and so no part of the stream.
+pub(super) fn is_of_sound(packet: Packet<'_>) -> bool {
+    packet.starts_unit()
+        && matches!(packet.payload(), [0, 0, 1, SOUND_ID, _, _, rest @ ..] if rest.starts_with(MARK))
 }
 
 /// Takes a preamble's parameter sets out of a stream, for its next keyframe.

@@ -64,7 +64,7 @@ impl Silence {
             stream_id,
         };
         Some(match self {
-            Self::Aac => (AAC_STREAM, Frame::of(&aac::Config::parse(&CONFIG)?)),
+            Self::Aac => (AAC_STREAM, Frame::of(&aac::Config::parse(&CONFIG)?)?),
             Self::Mpeg => {
                 (0x03, frame(&[&[0xff, 0xfb, 0x14, 0][..], &[0; 92]].concat(), 1_152, 0xc0))
             }
@@ -83,14 +83,14 @@ struct Frame {
 }
 
 impl Frame {
-    fn of(config: &aac::Config) -> Self {
-        let bytes = config.adts(&config.silent_frame()).expect("it is short");
-        Self {
-            bytes,
+    fn of(config: &aac::Config) -> Option<Self> {
+        let fits = |it: &Vec<u8>| PES_HEADER_BYTES + it.len() <= PAYLOAD_BYTES;
+        Some(Self {
+            bytes: config.adts(&config.silent_frame()?).filter(fits)?,
             samples: aac::SAMPLES_PER_FRAME.into(),
             sample_rate: config.sample_rate().into(),
             stream_id: 0xc0,
-        }
+        })
     }
 }
 
@@ -118,8 +118,8 @@ pub(crate) fn with_silence(
 
 /// The silence from `start` up to a track's `first` frame, which is in ADTS and `due` then.
 pub(crate) fn silence_before(first: &[u8], pid: u16, start: i64, due: i64) -> Vec<u8> {
-    let Some((Some(config), _)) = aac::take_adts(&mut &first[..]) else { return Vec::new() };
-    let frame = Frame::of(&config);
+    let frame = aac::take_adts(&mut &first[..]).and_then(|(config, _)| Frame::of(&config?));
+    let Some(frame) = frame else { return Vec::new() };
     let count = (due.saturating_sub(start) / (ticks_in(1, &frame) + 1)).clamp(0, MOST_FRAMES);
     let [start, end] = [count, 1].map(|it| due.saturating_sub(ticks_in(it, &frame)));
     silent_packets(&frame, pid, start..end.midpoint(due))

@@ -19,6 +19,7 @@ pub struct TimestampedReader {
     taken: u64,
     /// Nothing before this place in the input is still to come out.
     given: u64,
+    last_came: Option<Instant>,
 }
 
 impl TimestampedReader {
@@ -28,6 +29,7 @@ impl TimestampedReader {
         bytes: &[u8],
     ) -> Result<Vec<(Instant, Chunk)>, InputError> {
         self.taken += bytes.len() as u64;
+        self.last_came = Some(came);
         self.ends.push_back((came, self.taken));
         let chunks = self.reader.push(bytes)?;
         Ok(self.date(chunks))
@@ -35,11 +37,20 @@ impl TimestampedReader {
 
     pub fn finish(&mut self) -> Result<Vec<(Instant, Chunk)>, InputError> {
         let chunks = self.reader.finish()?;
-        Ok(self.date(chunks))
+        let (mut dated, mut packets) = (self.date(chunks), Vec::new());
+        self.reader.layouts.finish(&mut packets);
+        let held = (!packets.is_empty()).then_some(Chunk { packets, keyframe: false });
+        dated.extend(self.last_came.zip(held));
+        Ok(dated)
     }
 
     pub fn damage(&self) -> Damage {
         self.reader.damage()
+    }
+
+    /// Whether it has AAC that nothing can decode, since its layout was given before the stream was joined.
+    pub fn lacks_sound_layout(&self) -> bool {
+        self.reader.layouts.is_missing
     }
 
     /// Damage among the chunks is not counted until after them, which makes their dates earlier.
@@ -51,6 +62,7 @@ impl TimestampedReader {
             if chunk.keyframe {
                 self.reader.preamble.complete(&mut chunk.packets);
             }
+            self.reader.layouts.complete(&mut chunk.packets);
             dated.push((came, chunk));
         }
         self.pass(self.reader.held_from());

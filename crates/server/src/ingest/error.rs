@@ -31,6 +31,12 @@ pub enum IngestError {
         "the input's {0} cannot be carried; encode H.264 and AAC, or add --ladder to have that done"
     )]
     Uncarriable(String),
+    /// Only encoding it again would show its picture as its container says.
+    #[error(
+        "the file's picture is stored {0}, which a broadcast cannot say; add --ladder, or encode \
+         it again first with: ffmpeg -i FILE -c:a copy -g 50 NEW.mp4"
+    )]
+    ShownOtherwise(&'static str),
     /// The ffmpeg that is installed is too old to read it.
     #[error(
         "{codec} by Enhanced RTMP needs ffmpeg {release} or later; install that, or encode H.264 and AAC"

@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
 use swarmcast_media::ts::StalePictures;
 use swarmcast_media::{
-    InputError, InputReader, Part, TsHandling, is_fragmented_mp4, longest_fragment,
+    Display, InputError, InputReader, Part, TsHandling, is_fragmented_mp4, longest_fragment,
     take_box_header, ts,
 };
 use swarmcast_proto::TimeDelta;
@@ -31,6 +32,9 @@ const LONGEST_FRAGMENT: Duration = Duration::from_millis(4_500);
 /// So many are looked at: over an hour, unless the muxer cuts them short anyway.
 const SAMPLE_FRAGMENTS: usize = 2_000;
 
+/// The index of a whole day at 60 pictures a second is shorter.
+const MAX_MOOV_BYTES: u64 = 256 << 20;
+
 /// Its bytes as they are, if it is MPEG-TS or MP4 in short fragments.
 pub fn open_as_it_is(path: &Path) -> io::Result<Option<impl Source + use<>>> {
     let (mut sample, mut reader) = (Vec::new(), ts::Reader::default());
@@ -42,24 +46,46 @@ pub fn open_as_it_is(path: &Path) -> io::Result<Option<impl Source + use<>>> {
 }
 
 /// A file that ffmpeg reads for itself.
-pub enum Recording {
+pub struct Recording {
+    place: Place,
+    /// Once a copy has been asked for.
+    copying: OnceLock<Copying>,
+}
+
+enum Place {
     Named(String),
     /// It was given to us as standard input.
     Open(File),
 }
 
+/// What it takes for a copy in MPEG-TS to be shown as the file is.
+struct Copying {
+    /// For ffmpeg.
+    options: Vec<String>,
+    losses: Vec<&'static str>,
+}
+
 impl Recording {
     pub fn at(path: &Path) -> io::Result<Self> {
         let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
-        Ok(Self::Named(name.into()))
+        Ok(Self { place: Place::Named(name.into()), copying: OnceLock::new() })
+    }
+
+    /// One that is our standard input.
+    pub fn open(file: File) -> Self {
+        Self { place: Place::Open(file), copying: OnceLock::new() }
+    }
+
+    fn file(&self) -> io::Result<File> {
+        match &self.place {
+            Place::Named(name) => File::open(name),
+            Place::Open(file) => file.try_clone(),
+        }
     }
 
     /// The file, if it is MPEG-TS.
     fn open_ts(&self) -> io::Result<Option<File>> {
-        let input = match self {
-            Self::Named(name) => File::open(name)?,
-            Self::Open(file) => file.try_clone()?,
-        };
+        let input = self.file()?;
         let mut sample = [0; 4 * ts::PACKET_BYTES];
         let is_ts = input.read_exact_at(&mut sample, 0).is_ok()
             && sample.chunks(ts::PACKET_BYTES).all(|packet| packet[0] == ts::SYNC);
@@ -122,23 +148,71 @@ impl Recording {
         ladder: &[Rung],
         operator: &Operator,
     ) -> Result<Ffmpeg, IngestError> {
-        let (name, stdin) = match self {
-            Self::Named(name) => (name.as_str(), Stdio::null()),
-            Self::Open(file) => ("/dev/stdin", file.try_clone()?.into()),
+        let copying = self.copying.get().filter(|_| ladder.is_empty());
+        let options = copying.map_or(&[][..], |it| &it.options);
+        let mut ffmpeg = self.spawn(from, options, ladder, operator)?;
+        ffmpeg.reads_file = true;
+        ffmpeg.repeats = (!ladder.is_empty()).then(|| StalePictures::new(ladder.len()));
+        let events =
+            has_event_boxes(&self.file()?).then_some("a file's emsg cues, unless you pipe it in");
+        ffmpeg
+            .unlisted_losses
+            .extend(copying.iter().flat_map(|it| &it.losses).copied().chain(events));
+        Ok(ffmpeg)
+    }
+
+    /// Finds what its container says of the picture, and a copy would not. Fails if no copy could.
+    pub fn prepare_copy(&self, operator: &Operator) -> Result<(), IngestError> {
+        let copy = self.spawn(TimeDelta::ZERO, &[], &[], operator)?;
+        let Some((codec, look)) = copy.picture() else { return Ok(()) };
+        let display = display_of(&self.file()?);
+        if display.is_turned || look.is_rotated {
+            return Err(IngestError::ShownOtherwise("rotated or flipped"));
+        }
+        let mut copying = Copying { options: Vec::new(), losses: look.uncarried.clone() };
+        copying.losses.extend(display.is_cropped.then_some(Display::CROPPING));
+        match (copy.look_of_output()?.and_then(|it| look.missing_from(&it)), &*codec) {
+            (None, _) => {}
+            (Some(settings), "h264" | "hevc") => {
+                copying.options = vec!["-bsf:v".into(), format!("{codec}_metadata={settings}")];
+            }
+            (Some(settings), _) if settings.contains("aspect") => {
+                return Err(IngestError::ShownOtherwise(
+                    "in other proportions than it is shown in",
+                ));
+            }
+            (Some(_), _) => copying.losses.push("the colours that the file's container names"),
+        }
+        self.copying.get_or_init(|| copying);
+        Ok(())
+    }
+
+    fn spawn(
+        &self,
+        from: TimeDelta,
+        options: &[String],
+        ladder: &[Rung],
+        operator: &Operator,
+    ) -> Result<Ffmpeg, IngestError> {
+        let (name, stdin) = match &self.place {
+            Place::Named(name) => (name.as_str(), Stdio::null()),
+            Place::Open(file) => ("/dev/stdin", file.try_clone()?.into()),
         };
         let (url, position) = (format!("file:{name}"), format!("{}ms", from.as_millis()));
         let seek = ["-ss", &position].into_iter().filter(|_| from > TimeDelta::ZERO);
-        let has_events = match self {
-            Self::Named(name) => has_event_boxes(&File::open(name)?),
-            Self::Open(file) => has_event_boxes(file),
-        };
-        let (_, mut ffmpeg) =
-            Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, Default::default(), operator)?;
-        ffmpeg.reads_file = true;
-        ffmpeg.repeats = (!ladder.is_empty()).then(|| StalePictures::new(ladder.len()));
-        ffmpeg.unlisted_loss = has_events.then_some("a file's emsg cues, unless you pipe it in");
-        Ok(ffmpeg)
+        let options = seek.chain(["-i", &url]).chain(options.iter().map(String::as_str));
+        Ok(Ffmpeg::spawn(options, stdin, ladder, Default::default(), operator)?.1)
     }
+}
+
+/// What it says of its picture, if it is MP4.
+fn display_of(file: &File) -> Display {
+    let moov = boxes_in(file).find(|(kind, _)| kind == b"moov").and_then(|(_, place)| {
+        let mut bytes =
+            vec![0; Some(place.end - place.start).filter(|&it| it <= MAX_MOOV_BYTES)? as usize];
+        file.read_exact_at(&mut bytes, place.start).ok().map(|()| bytes)
+    });
+    Display::of(&moov.unwrap_or_default())
 }
 
 /// Whether it is MP4 with an `emsg` box.

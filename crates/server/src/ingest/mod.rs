@@ -31,6 +31,7 @@ mod timestamper;
 mod transcoder;
 mod udp;
 mod watchdog;
+mod webvtt;
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -223,7 +224,7 @@ impl IngestBuilder {
         self.keep_log();
         let file = Some(path.metadata()?).filter(Metadata::is_file);
         self.subtitles_file = self.subtitles_file.take().or(file);
-        self.ingest.subtitles.add(language, path)
+        self.ingest.subtitles.add(language, path, &self.ingest.operator)
     }
 
     /// Reads a pipe, which is paced by its writer, or a file, which is paced by its timestamps.
@@ -247,7 +248,7 @@ impl IngestBuilder {
                 sender.read(PipeReader { input, timestamper }, ts, Pacing::file(from))
             }
             (true, _) => {
-                let recording = Recording::Open(input);
+                let recording = Recording::open(input);
                 if let Some(live) = sender.for_late_sound(&recording, from)? {
                     return sender.read_live(Box::new(live), ts);
                 }

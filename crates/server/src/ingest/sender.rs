@@ -232,6 +232,9 @@ impl IngestSender {
         recording: &Recording,
     ) -> Result<impl Iterator<Item = Result<TimestampedBytes, IngestError>> + use<>, IngestError>
     {
+        if self.ladder.is_empty() {
+            recording.prepare_copy(&self.operator)?;
+        }
         let mut ffmpeg = recording.convert(TimeDelta::ZERO, &self.ladder, &self.operator)?;
         Ok(iter::once(Ok(ffmpeg.next().ok_or(InputError::Empty)??)).chain(ffmpeg))
     }

@@ -4,7 +4,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufReader};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use swarmcast_media::{MediaTime, Part, TimedEvent};
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
+use super::operator::Operator;
+use super::webvtt;
 use crate::clock;
 
-/// Every viewer receives every cue.
-const MAX_TEXT_BYTES: usize = 2_048;
 /// Live cues that may await video.
 const MAX_LIVE_CUES: usize = 256;
 /// A cue is kept this long after its end, for a rendition that lags the others.
@@ -51,23 +51,27 @@ struct Cue {
     leads: [Option<TimeDelta>; MAX_RENDITIONS],
 }
 
+impl Cue {
+    fn new(id: u32, webvtt::Cue { start, end, text }: webvtt::Cue) -> Self {
+        Self { id, start, end, text, leads: Default::default() }
+    }
+}
+
 impl Subtitles {
     /// A file's cues have their own times. A pipe's begin when they are read, and keep their lengths.
-    pub fn add(&self, language: &str, path: &Path) -> io::Result<()> {
+    pub fn add(&self, language: &str, path: &Path, operator: &Operator) -> io::Result<()> {
         let is_live = !fs::metadata(path)?.is_file();
         let mut cues = Vec::new();
         if !is_live {
-            let text = fs::read_to_string(path)?;
-            if !text.trim_start_matches('\u{feff}').starts_with("WEBVTT") {
-                return Err(io::Error::other("it is not WebVTT"));
-            }
-            cues.extend(parse(text.lines().map(Into::into)));
+            let read = webvtt::read_file(&fs::read(path)?).map_err(io::Error::other)?;
+            cues.extend((1..).zip(read).map(|(id, cue)| Cue::new(id, cue)));
             cues.sort_by_key(|cue| cue.start);
         }
         let tracks = &mut self.0.lock().tracks;
         if is_live {
             let (subtitles, index, path) = (self.clone(), tracks.len(), path.to_owned());
-            thread::spawn(move || subtitles.follow(index, &path));
+            let operator = operator.clone();
+            thread::spawn(move || subtitles.follow(index, &path, &operator));
         }
         tracks.push(Track { language: language.into(), is_live, cues: cues.into() });
         Ok(())
@@ -83,16 +87,20 @@ impl Subtitles {
     }
 
     /// Reads one writer after another.
-    fn follow(&self, index: usize, path: &Path) {
+    fn follow(&self, index: usize, path: &Path, operator: &Operator) {
         let mut count = 0_u32;
         while let Ok(pipe) = File::open(path) {
-            let lines = BufReader::new(pipe).split(b'\n').map_while(Result::ok);
-            for cue in parse(lines.map(|line| String::from_utf8_lossy(&line).into())) {
+            let warn = |error| {
+                let text = format!("A cue from {} was left out: {error}.", path.display());
+                operator.warn("bad_subtitles", text);
+            };
+            for cue in webvtt::read(BufReader::new(pipe)).filter_map(|it| it.map_err(warn).ok()) {
                 let (start, cues) =
                     (clock::now() - Instant::ZERO, &mut self.0.lock().tracks[index].cues);
                 count = count.wrapping_add(1);
                 cues.drain(..cues.len().saturating_sub(MAX_LIVE_CUES - 1));
-                cues.push_back(Cue { id: count, start, end: start + (cue.end - cue.start), ..cue });
+                let end = start + (cue.end - cue.start);
+                cues.push_back(Cue::new(count, webvtt::Cue { start, end, ..cue }));
             }
             // A device may be at its end at once, every time.
             thread::sleep(std::time::Duration::from_millis(100));
@@ -135,31 +143,6 @@ impl Subtitles {
     }
 }
 
-/// Each cue, as soon as the empty line after it has been read. Its settings, and all other blocks, are left out.
-fn parse(mut lines: impl Iterator<Item = String>) -> impl Iterator<Item = Cue> {
-    (1..).map_while(move |id| {
-        let (start, end) = lines.find_map(|line| {
-            let (start, rest) = line.split_once("-->")?;
-            Some((timestamp(start.trim())?, timestamp(rest.split_whitespace().next()?)?))
-        })?;
-        let text =
-            lines.by_ref().map(|line| line.trim().to_owned()).take_while(|line| !line.is_empty());
-        let mut text = Vec::from_iter(text).join("\n");
-        while text.len() > MAX_TEXT_BYTES {
-            text.pop();
-        }
-        Some(Cue { id, start, end, text, leads: Default::default() })
-    })
-}
-
-/// `01:02:03.456`, in which the hours may be left out.
-fn timestamp(text: &str) -> Option<TimeDelta> {
-    let (clock, millis) = text.split_once('.')?;
-    let add = |sum: i64, field: &str| Some(sum * 60 + i64::from(field.parse::<u16>().ok()?));
-    let seconds = clock.splitn(3, ':').try_fold(0, add)?;
-    Some(TimeDelta::secs(seconds) + TimeDelta::millis(millis.parse::<u16>().ok()?.into()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -167,7 +150,8 @@ mod tests {
     #[test]
     fn a_live_cue_is_not_repeated_through_a_backlog() {
         let (subtitles, came) = (Subtitles::default(), Instant::ZERO + TimeDelta::millis(100));
-        let cues = parse(["00:00.000 --> 00:03.000", "Goal"].map(Into::into).into_iter()).collect();
+        let cues = webvtt::read(&b"00:00.000 --> 00:03.000\nGoal"[..]);
+        let cues = cues.map(|it| Cue::new(1, it.unwrap())).collect();
         subtitles.0.lock().tracks.push(Track { language: "en".into(), is_live: true, cues });
         let has_cue = |second| {
             let mut part = Part {
@@ -184,16 +168,5 @@ mod tests {
             part.bytes.windows(4).any(|it| it == b"Goal")
         };
         assert_eq!([10, 12, 14, 16].map(has_cue), [true, true, false, false]);
-    }
-
-    #[test]
-    fn cues_are_read_whatever_lies_between_them() {
-        let text = "WEBVTT\n\nNOTE a --> b\n\nfirst\n00:01.500 --> 01:00:02.000 line:0\r\n<i>One</i>\r\ntwo\r\n\r\n\
-            00:03.000 --> 00:04.000\nLast";
-        let cues = parse(text.split('\n').map(Into::into));
-        assert_eq!(
-            Vec::from_iter(cues.map(|it| (it.start.as_millis(), it.end.as_millis(), it.text))),
-            [(1_500, 3_602_000, "<i>One</i>\ntwo".into()), (3_000, 4_000, "Last".into())]
-        );
     }
 }

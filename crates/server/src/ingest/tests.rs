@@ -130,7 +130,7 @@ fn an_ffmpeg_that_hangs_while_it_reads_a_file_is_given_up_on() {
     // A pipe that stays open stands for a file whose reader is stuck.
     let (bytes, (reader, mut writer)) =
         (std::fs::read(film("-f flv")).unwrap(), io::pipe().unwrap());
-    let recording = Recording::Open(OwnedFd::from(reader).into());
+    let recording = Recording::open(OwnedFd::from(reader).into());
     let mut ffmpeg = recording.convert(TimeDelta::ZERO, &[], &Operator::default()).unwrap();
     let (sender, failure) = mpsc::channel();
     thread::spawn(move || sender.send(ffmpeg.find_map(Result::err)));

@@ -5,6 +5,11 @@ use std::io::{BufRead, BufReader, Read};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
+use super::look::Look;
+
+/// The cause of a failure comes a line or two before ffmpeg's last.
+const KEPT_ERRORS: usize = 3;
+
 /// One track of the input.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Track {
@@ -17,6 +22,7 @@ pub struct Track {
     pub codec: String,
     /// It is sound that had not begun when ffmpeg stopped looking, and so is left out.
     pub is_unheard: bool,
+    pub look: Look,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +53,7 @@ impl Track {
             kind,
             codec: details.split([' ', ',']).next()?.into(),
             is_unheard: details.contains(", 0 channels"),
+            look: Look::parse(details),
         })
     }
 }
@@ -75,22 +82,28 @@ impl Log {
         let tracks = Arc::new(OnceLock::new());
         let listed = Arc::clone(&tracks);
         let last_error = thread::spawn(move || {
-            let (mut tracks, mut last_error) = (Vec::new(), None);
+            let (mut tracks, mut errors) = (Vec::<Track>::new(), Vec::new());
             for line in BufReader::new(log).split(b'\n').map_while(Result::ok) {
                 let line = String::from_utf8_lossy(&line);
                 match line.strip_prefix("[info] ").map(str::trim_start) {
                     Some(it) if it.starts_with("Output #") || it.starts_with("Stream mapping") => {
                         listed.get_or_init(|| tracks.clone());
                     }
-                    Some(it) => tracks.extend(Track::parse(it)),
+                    Some(it) => {
+                        tracks.extend(Track::parse(it));
+                        tracks.last_mut().into_iter().for_each(|track| track.look.note(it));
+                    }
                     None => {
                         let error = line.split_once("[error] ").or(line.split_once("[fatal] "));
-                        last_error = error.map(|(_, text)| text.to_owned()).or(last_error);
+                        let text = error.map(|(_, text)| text.trim_end_matches([' ', '-']));
+                        errors.extend(text.filter(|it| !it.is_empty()).map(String::from));
+                        errors.dedup();
+                        errors.drain(..errors.len().saturating_sub(KEPT_ERRORS));
                     }
                 }
             }
             listed.get_or_init(|| tracks);
-            last_error
+            Some(errors.join("; ")).filter(|it| !it.is_empty())
         });
         Self { tracks, last_error: Some(last_error) }
     }
@@ -121,12 +134,14 @@ mod tests {
 [info] Stream mapping:
 [info]   Stream #0:0: Video: h264, yuv420p
 [mpegts @ 0x55] [error] It broke
+[error] Error initializing output stream 0:1 -- 
+[error] 
 [info] Conversion failed!"[..],
         );
         assert_eq!(
             Vec::from_iter(log.tracks().iter().map(Track::to_string)),
             ["track 0 (video in av1)", "track 1 (sound in aac, fra)", "track 2 (data in mjpeg)"]
         );
-        assert_eq!(log.last_error(), "It broke");
+        assert_eq!(log.last_error(), "It broke; Error initializing output stream 0:1");
     }
 }

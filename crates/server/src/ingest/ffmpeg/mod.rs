@@ -1,7 +1,9 @@
 //! ffmpeg as a helper process, which turns other containers into MPEG-TS, and encodes a ladder.
 
 mod log;
+mod look;
 
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
 use std::sync::{Arc, LazyLock};
@@ -14,6 +16,7 @@ use swarmcast_media::ts::{PACKET_BYTES, StalePictures};
 use swarmcast_proto::TimeDelta;
 
 use self::log::{Kind, Log, Track};
+use self::look::Look;
 use super::operator::Operator;
 use super::source::{PipeReader, TimestampedBytes};
 use super::watchdog::HANG_TIME;
@@ -93,7 +96,7 @@ pub struct Ffmpeg {
     /// For that, the start of a packet that is not yet whole.
     partial: Vec<u8>,
     /// What else of the input it loses, without listing that as a track.
-    pub unlisted_loss: Option<&'static str>,
+    pub unlisted_losses: Vec<&'static str>,
     output: PipeReader<ChildStdout>,
     log: Log,
     is_copy: bool,
@@ -158,7 +161,7 @@ impl Ffmpeg {
                 reads_file: false,
                 repeats: None,
                 partial: Vec::new(),
-                unlisted_loss: None,
+                unlisted_losses: Vec::new(),
                 output,
                 log,
                 is_copy,
@@ -166,6 +169,20 @@ impl Ffmpeg {
                 operator,
             },
         ))
+    }
+
+    /// The codec and the look of its input's picture, once it has listed that.
+    pub fn picture(&self) -> Option<(String, Look)> {
+        let track = self.log.tracks().iter().find(|it| it.kind == Kind::Video)?;
+        Some((track.codec.clone(), track.look.clone()))
+    }
+
+    /// The look of the picture in what it writes, as another ffmpeg finds it.
+    pub fn look_of_output(&self) -> Result<Option<Look>, IngestError> {
+        let output = self.output.input.as_fd().try_clone_to_owned()?.into();
+        let input = ["-analyzeduration", "100000", "-i", "pipe:0"];
+        let (_, reader) = Self::spawn(input, output, &[], Default::default(), &self.operator)?;
+        Ok(reader.picture().map(|(_, look)| look))
     }
 
     /// Whether it is leaving out sound that begins later than it has looked.
@@ -200,7 +217,8 @@ impl Ffmpeg {
             self.dropped = Some(self.check_tracks()?);
         }
         let tracks = self.dropped.iter().flatten().map(String::as_str);
-        tracks.chain(self.unlisted_loss).for_each(|it| self.operator.warn_of_dropped(it));
+        let unlisted = self.unlisted_losses.iter().copied();
+        tracks.chain(unlisted).for_each(|it| self.operator.warn_of_dropped(it));
         if let Some(repeats) = &mut self.repeats {
             bytes.splice(..0, self.partial.drain(..));
             self.partial = bytes.split_off(bytes.len() - bytes.len() % PACKET_BYTES);
