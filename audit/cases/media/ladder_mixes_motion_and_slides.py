@@ -1,4 +1,5 @@
-"""Motion alternates with slides, through three rungs. Each rung must have every picture once, and no filler or repeat.
+"""Motion alternates with slides, through three rungs. A ladder may leave slides out, with the last six
+pictures before them. Each rung must have all other motion, and nothing twice. The sound and the export must be whole.
 The control is motion throughout. A viewer changes rung meanwhile, and must get no picture twice.
 It changes by dates, so the rungs must date each keyframe alike.
 
@@ -8,12 +9,25 @@ It changes by dates, so the rungs must date each keyframe alike.
 from pathlib import Path
 
 from feed_rig import numbered, probe
-from media_rig import X264, Show, ffmpeg, flv_tags, path, publish_rtmp, seal, timed_packets, together, tone, verdict
+from media_rig import (
+    X264,
+    Show,
+    ffmpeg,
+    flv_tags,
+    path,
+    publish_rtmp,
+    seal,
+    timed_packets,
+    times,
+    together,
+    tone,
+    verdict,
+)
 from picture_rig import compare
 
 seal()
 LADDER = "180p:800kbit,144p:600kbit,108p:400kbit"
-FILLER = b"\x01\x98\x04\x02"
+MOTION = {*range(44), *range(149, 170), *range(336, 400)}
 # Steps of 2 s, 0.6 s, 0.88 s and 0.92 s lie on each side of what counts as a still, and as a slide.
 MIXED = ",select='lt(n,50)+eq(n,99)+between(n,149,175)+eq(n,190)+eq(n,212)+between(n,235,236)+eq(n,286)+gt(n,335)'"
 
@@ -40,15 +54,18 @@ def trial(name, clip, then, options):
         publish_rtmp(show, flv_tags(clip)) if is_flv else show.send_udp(timed_packets(clip))
         show.stop(8)
         rungs = [show.export(f"{n}.ts", "--rendition", str(n)) for n in range(3)]
-        whole = [compare(f"{name} {n}", [path(clip)], it) == ([], []) for n, it in enumerate(rungs)]
+        faults = [compare(f"{name} {n}", [path(clip)], it) for n, it in enumerate(rungs)]
+        whole = [not wrong and (MOTION.isdisjoint(missing) if then else not missing) for missing, wrong in faults]
+        whole.append(compare(f"{name} export", [path(clip)], show.export()) == ([], []))
+        played, sent = len(times(show.output, "a:0")), len(times(clip, "a:0"))
+        whole += [played > 0.95 * sent, ("slides_held" in show.log()) == bool(then)]
         whole.append(compare(f"{name} viewer", [path(clip)], show.output)[1] == [])
         keyframes = [[it["flags"] for it in probe(rung, "packet=flags")] for rung in rungs]
-        has_filler = any(FILLER in Path(it).read_bytes() for it in [*rungs, show.output, show.export()])
         skew_ms = worst_skew_ms(show.data)
         whole.append(skew_ms <= 100)
         print(f"{name}: keyframes' dates differ by up to {skew_ms} ms")
-        print(f"{name}: keyframes agree: {keyframes == keyframes[:1] * 3}; a filler came out: {has_filler}")
-        return all(whole) and not has_filler and keyframes == keyframes[:1] * 3
+        print(f"{name}: keyframes agree: {keyframes == keyframes[:1] * 3}; {played} of {sent} frames of sound")
+        return all(whole) and keyframes == keyframes[:1] * 3
 
     return run
 

@@ -122,12 +122,7 @@ pub fn shift_timestamps(mut tags: &mut [u8], ticks: i64) {
     }
 }
 
-/// A tag for a sample of H.264 that is not a keyframe.
-pub fn h264_tag(dts: i64, sample: &[u8]) -> Vec<u8> {
-    picture_tag((dts, dts), false, sample)
-}
-
-/// The same for any sample.
+/// A tag for a sample of H.264.
 pub fn picture_tag((dts, pts): (i64, i64), keyframe: bool, sample: &[u8]) -> Vec<u8> {
     let first = if keyframe { KEYFRAME } else { INTER_FRAME } << 4 | LEGACY_AVC;
     let offset_ms = ((pts / millis(1) - dts / millis(1)) as i32).to_be_bytes();

@@ -413,10 +413,16 @@ fn through_ladder(rig: &Rig, options: &str, pictures: usize) -> Vec<u8> {
 }
 
 #[test]
-fn a_ladder_puts_out_each_slide_without_waiting_for_the_next() {
+fn a_ladder_refuses_slides_from_a_pipe_and_encodes_them_from_a_file() {
     let rig = Rig::new();
-    let options = format!("-vf fps=1/2,trim=end_frame=3 {H264} -tune zerolatency");
-    assert_eq!(frames_in(&through_ladder(&rig, &options, 3), PICTURE), 3);
+    record(&rig, &format!("-t 5 -vf fps=1 {H264} -c:a aac"), "slides.ts");
+    let mut origin = rig.spawn(&format!("{ORIGIN} --input slides.ts --ladder 90p:300kbit"));
+    origin.succeeds();
+    assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 5);
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 90p:300kbit");
+    let slides = fs::read(rig.path("slides.ts")).unwrap();
+    let _ = origin.child.stdin.take().unwrap().write_all(&slides);
+    origin.fails_with("repeat each slide");
 }
 
 #[test]

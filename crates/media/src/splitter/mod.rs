@@ -128,8 +128,8 @@ struct Unchecked {
 }
 
 impl Splitter {
-    /// One that also closes jumps in the timestamps, and has a decoder of H.264 give up the pictures
-    /// that it holds whenever no more are coming. See journals 1032 and 1033.
+    /// One that also closes jumps in the timestamps, and tells when the sound goes on alone.
+    /// See journals 1032 and 1033.
     pub fn for_decoder() -> Self {
         Self { mending: Some(Default::default()), ..Self::default() }
     }
@@ -242,7 +242,7 @@ impl Splitter {
         if let Some((jumps, stills)) = &mut self.mending {
             let sounds = retime::close_jumps(jumps, &self.state, &mut piece);
             heard = sounds.last().map(|&(_, due)| due);
-            is_still = stills.follow(&self.state, &mut piece, &sounds);
+            is_still = stills.follow(&piece, &sounds);
         }
         let Unchecked { came, bytes, start, shape, times, cuts, sounds, has_new_tracks } = piece;
         self.has_started |= start.is_some();

@@ -21,10 +21,6 @@ fn bytes_of(pieces: &[Piece]) -> Vec<u8> {
     pieces.iter().flat_map(|it| it.bytes.clone()).collect()
 }
 
-fn fillers_in(bytes: &[u8]) -> usize {
-    bytes.windows(4).filter(|it| it == b"\x01\x98\x04\x02").count()
-}
-
 /// `jump` says how many frames are added to the time of each picture, and of each frame of sound.
 fn spliced(jump: impl Fn(u64) -> [i64; 2]) -> Vec<Vec<u8>> {
     let frame = |n: u64| {
@@ -91,72 +87,19 @@ fn a_jump_is_closed_in_flv_and_in_fragmented_mp4() {
 }
 
 #[test]
-fn fillers_follow_a_picture_only_once_it_has_stopped() {
+fn sound_is_over_a_still_only_once_the_picture_has_stopped() {
     let reads = |has_picture: fn(u64) -> bool| {
         let video =
             move |n| pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n)).repeat(has_picture(n).into());
         (0..200).map(move |n| muxed(USUAL, n..n + 1, video))
     };
     let still = mended(reads(|n| n < 25), 21);
-    let first = still.iter().position(|it| fillers_in(&it.bytes) > 0).unwrap();
+    let first = still.iter().position(|it| it.is_still).unwrap();
     assert!((49..60).contains(&((still[first].heard.unwrap().ticks() - 90_000) / 1_920)));
     assert!(still.iter().enumerate().all(|(nth, it)| it.is_still == (nth >= first)));
-    assert!([16, 32].contains(&fillers_in(&bytes_of(&still))));
-    assert_eq!(fillers_in(&bytes_of(&mended(reads(|_| true), 21))), 0);
-    assert_eq!(fillers_in(&bytes_of(&mended(reads(|n| n < 25), 0))), 0, "a run of sound");
-}
-
-/// A picture of so many bytes, in packets of which only the last can be stuffed.
-fn tightly_packed(n: u64, bytes: usize, says_length: bool) -> Vec<Vec<u8>> {
-    let first = pes(VIDEO_PID, false, at(n), &[]);
-    let mut whole = ts::Packet(first.first_chunk().unwrap()).payload().to_vec();
-    whole.resize(bytes, 0x55);
-    whole[4..6].copy_from_slice(&(u16::from(says_length) * (bytes as u16 - 6)).to_be_bytes());
-    let packet = |(nth, payload): (usize, &[u8])| {
-        let room = 184 - payload.len() as u8;
-        let [high, low] = (VIDEO_PID | u16::from(nth == 0) << 14).to_be_bytes();
-        let control = if room > 0 { 0x30 } else { 0x10 };
-        let mut header = vec![ts::SYNC, high, low, control, room.saturating_sub(1), 0];
-        header.resize(4 + usize::from(room), 0xff);
-        [&header, payload].concat()
-    };
-    whole.chunks(184).enumerate().map(packet).collect()
-}
-
-/// Whether fillers follow `picture`, which is the last. Those before it stop at number `motion_ends`.
-fn is_pushed(motion_ends: u64, picture: &[Vec<u8>]) -> bool {
-    let video = |n| match n {
-        100 => picture.concat(),
-        _ => pes(VIDEO_PID, n % GOP == 0, at(n), &coded(n)).repeat((n < motion_ends).into()),
-    };
-    let pieces = mended((0..200).map(|n| muxed(USUAL, n..n + 1, video)), 30);
-    pieces.iter().rev().take_while(|it| it.frames.is_empty()).any(|it| fillers_in(&it.bytes) > 0)
-}
-
-#[test]
-fn no_filler_goes_into_the_middle_of_a_picture() {
-    for (motion_ends, says_length) in [(100, false), (100, true), (25, true)] {
-        for bytes in [400, 3 * 184 - 2, 3 * 184 - 1] {
-            let picture = tightly_packed(100, bytes, says_length);
-            let pushed = [1, 2, 3].map(|packets| is_pushed(motion_ends, &picture[..packets]));
-            assert_eq!(pushed, [false, false, true], "{motion_ends} {says_length} {bytes}");
-        }
-    }
-}
-
-#[test]
-fn a_slide_that_just_fills_its_last_packet_is_pushed_through() {
-    assert!(is_pushed(100, &tightly_packed(100, 3 * 184, true)));
-    assert!(is_pushed(25, &tightly_packed(100, 3 * 184, false)));
-}
-
-#[test]
-fn slides_with_no_sound_are_pushed_through_too() {
-    let silent = Encoder { has_sound: false, ..ENCODER }.flv().into_iter().step_by(25);
-    assert_eq!(fillers_in(&bytes_of(&mended(silent, 1_000))), 3 * 16);
-    let slide =
-        |n: u64| [tables(&USUAL[..1]), pes(VIDEO_PID, true, at(50 * n), &coded(0))].concat();
-    assert_eq!(fillers_in(&bytes_of(&mended((0..4).map(slide), 1_000))), 3 * 16);
+    assert!(bytes_of(&still) == reads(|n| n < 25).flatten().collect::<Vec<_>>());
+    assert!(mended(reads(|_| true), 21).iter().all(|it| !it.is_still));
+    assert!(mended(reads(|n| n < 25), 0).iter().all(|it| !it.is_still), "a run of sound");
 }
 
 /// The usual encoder's stream, as Enhanced RTMP would have it with this codec's name.

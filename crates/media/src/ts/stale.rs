@@ -1,7 +1,6 @@
 //! Leaves out of a ladder the pictures that ffmpeg held through a still. See journal 1033.
 //!
 //! The sound has gone on without them, so by the time that they come out they are too old to show.
-//! The repeats that push slides out of the encoder are left out too.
 
 use super::Packet;
 use super::handover::FIRST_PID;
@@ -13,17 +12,12 @@ pub struct StalePictures(Vec<Rendition>);
 #[derive(Clone, Default)]
 struct Rendition {
     until: Option<MediaTime>,
-    last: Option<MediaTime>,
     is_dropping: bool,
     /// Taken from each continuity counter, so that no packet seems to have been lost.
     dropped_packets: u8,
 }
 
 impl StalePictures {
-    /// A repeat is known by following its slide by so many ticks, which no real picture does. It is just
-    /// short of a frame at 120 a second, since x264 limits a slide's size by it. See journal 1037.
-    pub const REPEAT_TICKS: i64 = 653;
-
     /// For a ladder with so many renditions.
     pub fn new(renditions: usize) -> Self {
         Self(vec![Rendition::default(); renditions])
@@ -42,14 +36,9 @@ impl StalePictures {
             if let Some(it) = self.0.get_mut(usize::from(packet.pid().wrapping_sub(FIRST_PID))) {
                 if let Some((_, pts)) = packet.dts_and_pts() {
                     let time = MediaTime::from_ticks(pts);
-                    let is_repeat = it
-                        .last
-                        .replace(time)
-                        .is_some_and(|last| time.ticks_after(last) == Self::REPEAT_TICKS);
                     it.until.take_if(|until| time.ticks_after(*until) > 0);
-                    it.is_dropping = is_repeat
-                        || it.until.is_some()
-                        || (it.is_dropping && !packet.is_random_access());
+                    it.is_dropping =
+                        it.until.is_some() || (it.is_dropping && !packet.is_random_access());
                 }
                 if it.is_dropping {
                     it.dropped_packets =
@@ -68,13 +57,6 @@ impl StalePictures {
 mod tests {
     use super::*;
     use crate::ts::samples::{AUDIO_PID, VIDEO_PID, pes};
-
-    #[test]
-    fn the_repeat_of_a_slide_is_left_out() {
-        let mut stale = StalePictures::new(1);
-        let is_kept = |n| !stale.apply(&pes(VIDEO_PID, n != 653, Some((n, n)), &[])).is_empty();
-        assert_eq!([0, 653, 90_000, 93_600].map(is_kept), [true, false, true, true]);
-    }
 
     #[test]
     fn pictures_go_on_from_the_first_keyframe_that_is_not_stale() {

@@ -21,8 +21,6 @@ pub const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
 const HANG_FRAMES: usize = 50;
 /// Sound over a still waits this long for pictures that ffmpeg holds. Any longer, and viewers would skip it.
 const MAX_HOLD: TimeDelta = TimeDelta::millis(3_500);
-/// Pictures that are further apart than this, 0.9 s, are slides.
-const SLIDE_TICKS: i64 = 81_000;
 /// If ffmpeg puts no sound out over a still, no more of it than this is remembered.
 const MAX_LONE_SOUNDS: usize = 4_096;
 
@@ -105,7 +103,8 @@ impl Arrivals {
             frame.ticks_after(settled) > ROUNDING_TICKS - OUTPUT_OFFSET_TICKS
                 && sound.due.ticks_after(frame) > 0
         };
-        if let Some(&(frame, came)) = self.frames.iter().rfind(is_overdue) {
+        let overdue = || self.frames.iter().filter(is_overdue);
+        if let Some((&(_, came), &(frame, _))) = overdue().next().zip(overdue().next_back()) {
             if sound.came - came < MAX_HOLD {
                 return None;
             }
@@ -118,13 +117,6 @@ impl Arrivals {
         before.for_each(|(_, came)| *came = sound.came);
         self.earliest = sound.came;
         self.given_up
-    }
-
-    /// Whether ffmpeg holds slides, and what it puts out is so old that viewers may skip it.
-    pub fn holds_slides(&self, now: Instant) -> bool {
-        let step = self.frames.front().zip(self.frames.get(1));
-        now - self.earliest > MAX_HOLD
-            && step.is_some_and(|(before, next)| next.0.ticks_after(before.0) > SLIDE_TICKS)
     }
 
     pub fn is_behind(&self, now: Instant) -> bool {
@@ -197,10 +189,17 @@ mod tests {
     }
 
     #[test]
-    fn slides_that_ffmpeg_holds_are_told_from_the_end_of_a_moving_picture() {
-        assert!(arrivals([0, 50, 100]).holds_slides(at(4_000)));
-        assert!(!arrivals([0, 50]).holds_slides(at(3_000)));
-        assert!(!arrivals([0, 1, 2, 3, 100]).holds_slides(at(9_000)));
+    fn sound_does_not_wait_for_good_behind_slides_that_keep_coming() {
+        let mut arrivals = arrivals(0..10);
+        (0..5).for_each(|n| arrivals.on_output(output_of(n)));
+        for n in 25..500 {
+            match n % 50 {
+                0 => arrivals.on_input(at(40 * n), frame(n)),
+                _ => arrivals.on_lone_sound(at(40 * n), frame(n)),
+            }
+            arrivals.on_sound_output(output_of(n));
+            assert!(at(40 * n) - arrivals.earliest <= MAX_HOLD, "{n}");
+        }
     }
 
     #[test]

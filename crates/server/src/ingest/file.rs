@@ -10,7 +10,6 @@ use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_media::ts::StalePictures;
 use swarmcast_media::{
     Display, InputError, InputReader, Part, TsHandling, is_fragmented_mp4, longest_fragment,
     take_box_header, ts,
@@ -152,7 +151,6 @@ impl Recording {
         let options = copying.map_or(&[][..], |it| &it.options);
         let mut ffmpeg = self.spawn(from, options, ladder, operator)?;
         ffmpeg.reads_file = true;
-        ffmpeg.repeats = (!ladder.is_empty()).then(|| StalePictures::new(ladder.len()));
         let events =
             has_event_boxes(&self.file()?).then_some("a file's emsg cues, unless you pipe it in");
         ffmpeg

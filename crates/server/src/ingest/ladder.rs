@@ -3,31 +3,24 @@
 use std::ops::RangeInclusive;
 
 use swarmcast_media::PictureShape;
-use swarmcast_media::ts::StalePictures;
 use swarmcast_proto::Rate;
 
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
 pub(super) const CONTAINER_KBPS: u64 = 24;
-/// No rendition may add a keyframe at a scene cut.
+/// A viewer can start or switch once a second, and a gap in the input is not made up for with more
+/// keyframes. No rendition may add one at a scene cut.
 const ENCODING: &str = "-c:v libx264 -preset veryfast \
-    -tune zerolatency -pix_fmt yuv420p -g 1000 -sc_threshold 0";
+    -tune zerolatency -pix_fmt yuv420p -g 1000 -sc_threshold 0 \
+    -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t)))";
 /// Every picture keeps its own time, where ffmpeg would hold all to the frame rate of the first second.
 /// x264 must then share out its bits by those times, or it overshoots several times over.
 const ANY_FRAME_RATE: &str = "-enc_time_base:v 1/90000 -x264-params force-cfr=0";
-/// With no nominal frame rate x264 would assume 90,000, begin grey, and ask decoders for level 6.2. See journal 1037.
-const ASSUMED_FRAME_RATE: &str = ":fps=60";
 
 /// One picture from each pair of fields, and other pictures as they are. It holds a picture back, so
 /// input that cannot be interlaced goes without it. See journal 1030.
 const DEINTERLACE: &str = "bwdif=mode=send_frame:deint=interlaced,";
-/// Gives every picture twice, with no copy and no wait. The last two filters undo the side effects: a
-/// mark of 3D, and twice the nominal frame rate, by which x264 picks its level.
-const DOUBLE: &str = "split,framepack=frameseq,sidedata=delete:STEREO3D,framestep=2:enable=0";
-/// A picture that comes this many seconds after the one before may be a slide, and so may the first.
-/// It is no whole number of ticks, so that rounding cannot make two filters disagree.
-const SLIDE_S: f64 = 0.901_239;
 /// Proportions that differ by less than this are the same but for rounding.
 const ASPECT_TOLERANCE: f64 = 0.02;
 
@@ -84,11 +77,7 @@ pub(super) fn is_outgrown(
 }
 
 /// ffmpeg's options for one output with a video track for each rung, in square pixels.
-pub(super) fn options(
-    ladder: &[Rung],
-    Opening { shape, skipped }: Opening,
-    forgets_frame_rate: bool,
-) -> String {
+pub(super) fn options(ladder: &[Rung], Opening { shape, skipped }: Opening) -> String {
     let deinterlace = if shape.is_none_or(|it| it.may_be_interlaced) { DEINTERLACE } else { "" };
     let skip = skipped.map_or(String::new(), |ticks| {
         // A millisecond allows for rounding. The same times may come round again after a wrap.
@@ -98,42 +87,14 @@ pub(super) fn options(
     let tracks = ladder.iter().enumerate().map(|(n, Rung { height, rate })| {
         let kbps = (rate.as_bytes_per_sec() / 125).saturating_sub(AUDIO_KBPS + CONTAINER_KBPS);
         let scale = format!("scale='max(round(oh*dar/2),1)*2':'trunc(min({height},ih)/2)*2'");
-        let filters = with_slides_repeated(&format!("{deinterlace}{skip}{scale},setsar=1"));
+        let filters = format!("{deinterlace}{skip}{scale},setsar=1");
         format!(
             "-map 0:V:0 -filter:v:{n} {filters} \
              -b:v:{n} {kbps}k -maxrate:v:{n} {kbps}k -bufsize:v:{n} {}k ",
             kbps / 2
         )
     });
-    let (tracks, keyframes) = (tracks.collect::<String>(), keyframe_rule());
-    let fps = if forgets_frame_rate { ASSUMED_FRAME_RATE } else { "" };
-    format!(
-        "{tracks}{ENCODING} -force_key_frames:v expr:{keyframes} {ANY_FRAME_RATE}{fps} {}",
-        sound_options()
-    )
-}
-
-/// x264 holds each picture until the next shows how long it lasts. So these filters repeat each slide
-/// at once, and [`StalePictures`] takes the repeat out again. See journal 1033.
-///
-/// In each expression, variable 0 says whether the picture before was a slide, and 1 holds its time.
-/// The last filters are listed first, so that they run first. Otherwise ffmpeg 5 would leave one
-/// more picture waiting before them at each slide.
-fn with_slides_repeated(filters: &str) -> String {
-    let note = |n, t| format!("st(0,not({n}*lt({t}-ld(1),{SLIDE_S})));st(1,{t})");
-    let select = format!("if(mod(n,2),ld(0),{};1)", note("n", "t"));
-    let step = StalePictures::REPEAT_TICKS;
-    let time = format!("if(ld(0),st(0,0);PREV_INPTS+{step},{};PTS)", note("N", "T"));
-    format!("[kept]settb=1/90000,setpts='{time}';{filters},{DOUBLE},select='{select}'[kept]")
-}
-
-/// A viewer can start or switch once a second, and a gap in the input is not made up for with more
-/// keyframes. One also follows each repeat, so that no picture depends on that.
-///
-/// Variable 0 says whether the picture before was a repeat, and 1 holds its time.
-fn keyframe_rule() -> String {
-    let is_repeat = format!("eq(round((t-ld(1))*90000),{})", StalePictures::REPEAT_TICKS);
-    format!("st(2,ld(0));st(0,{is_repeat});st(1,t);ld(2)+not(lte(floor(t),floor(prev_forced_t)))")
+    format!("{}{ENCODING} {ANY_FRAME_RATE} {}", String::from_iter(tracks), sound_options())
 }
 
 /// Those for its sound, of which each frame is put out as soon as it is made.

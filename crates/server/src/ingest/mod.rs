@@ -21,6 +21,7 @@ mod rung_dates;
 mod schedule;
 mod sender;
 mod sessions;
+mod slides;
 mod sound_encoder;
 mod source;
 mod source_keyframes;

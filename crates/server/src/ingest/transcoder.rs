@@ -28,6 +28,7 @@ use super::ladder::{self, Opening};
 use super::late_sound::LateSound;
 use super::operator::Operator;
 use super::replay::{self, Replay};
+use super::slides::{Pace, PaceReader};
 use super::sound_encoder::{SoundEncoder, SoundInput};
 use super::source::{Source, TimestampedBytes};
 use super::{IngestError, Rung};
@@ -38,8 +39,8 @@ const PROBE_MICROS: i64 = 1_000_000;
 /// Timestamps pass unchanged,
 /// even near their wrap, but for an offset that keeps the first of the sound from being negative.
 /// Each thread of the decoder holds a frame back, so they are few. ffmpeg would hold everything back
-/// for 2,500 packets of SMPTE 302M, to make sure of its codec. Fillers count as errors, and may outnumber slides.
-const READ_PIPE: &str = "-threads 4 -max_probe_packets 5 -max_error_rate 1 \
+/// for 2,500 packets of SMPTE 302M, to make sure of its codec.
+const READ_PIPE: &str = "-threads 4 -max_probe_packets 5 \
     -copyts -correct_ts_overflow 0 -i pipe:0 \
     -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
 /// Sound alone gets the PID that it would have after a picture, so that players can follow if one begins.
@@ -61,8 +62,8 @@ const MAX_SOUNDS: usize = 8;
 /// Events that may await ffmpeg's next output.
 const MAX_EVENTS: usize = 64;
 
-const SLIDES_WARNING: &str = "The input's pictures are seconds apart, and --ladder holds these too long for viewers to play them. \
-    Have the encoder repeat each slide, or send progressive H.264 with no B-frames by RTMP or as MPEG-TS.";
+const SLIDES_WARNING: &str = "The input's pictures are now over half a second apart, so --ladder leaves \
+    them out until they move again. Its sound goes on, and all is recorded. Have the encoder repeat each slide.";
 
 /// Starts to read `input`, and yields the output of each ffmpeg in turn. ffmpeg loses timed events, so
 /// those are yielded apart, on the clock of its output.
@@ -85,6 +86,7 @@ pub fn start(
             run: None,
             splitter,
             replay: None,
+            pace: PaceReader::default(),
             last_read: clock::now(),
         };
         let outcome = feeder.feed(input);
@@ -202,6 +204,7 @@ struct Feeder {
     run: Option<Run>,
     splitter: Splitter,
     replay: Option<Replay>,
+    pace: PaceReader,
     /// The date of the last read. A piece may be much older, if it has tables from before a pause in the input.
     last_read: Instant,
 }
@@ -316,6 +319,13 @@ impl Feeder {
     }
 
     fn pass(&mut self, mut piece: Piece) -> Result<(), IngestError> {
+        match self.pace.push(&piece.decode_times) {
+            _ if self.ladder.is_empty() => {}
+            Pace::Motion => {}
+            Pace::OnlySlides => return Err(IngestError::Slides),
+            // To end a broadcast for this would cost its sound and its recording too.
+            Pace::SlidesAfterMotion => self.operator.warn("slides_held", SLIDES_WARNING.into()),
+        }
         let (now, frames) = (clock::now(), piece.frames.len());
         let is_over = |run: &mut Run| {
             run.process.has_exited() || run.arrivals.lock().watchdog.has_hung(now, frames)
@@ -543,11 +553,7 @@ fn write_fresh(
         if !is_dropping {
             frames.into_iter().for_each(|frame| arrivals.lock().on_input(came, frame));
             if let Some(due) = heard.filter(|_| is_still) {
-                let mut arrivals = arrivals.lock();
-                arrivals.on_lone_sound(came, due);
-                if arrivals.holds_slides(came) {
-                    operator.warn("slides_held", SLIDES_WARNING.into());
-                }
+                arrivals.lock().on_lone_sound(came, due);
             }
             for_sound.into_iter().for_each(|(input, bytes)| input.write(bytes));
             stdin.write_all(&bytes)?;

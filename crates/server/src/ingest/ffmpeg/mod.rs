@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use swarmcast_media::EnhancedCodec;
-use swarmcast_media::ts::{PACKET_BYTES, StalePictures};
 use swarmcast_proto::TimeDelta;
 
 use self::log::{Kind, Log, Track};
@@ -78,11 +77,6 @@ fn sound_map() -> &'static str {
     if *LIBAVFORMAT >= Some((61, 7)) { "-map 0:a:u:?" } else { "-map 0:a:u?" }
 }
 
-/// Whether its `setpts` filter forgets the nominal frame rate, as it does from ffmpeg 7.0.
-fn forgets_frame_rate() -> bool {
-    *LIBAVFORMAT >= Some((61, 0))
-}
-
 /// What one ffmpeg writes. It ends with an error unless ffmpeg exits with success, and ffmpeg is
 /// killed when this is dropped. If we die, its pipes break, and it exits by itself.
 pub struct Ffmpeg {
@@ -91,10 +85,6 @@ pub struct Ffmpeg {
     pub is_live: bool,
     /// It never waits for input, so it has hung if it falls silent.
     pub reads_file: bool,
-    /// Takes out the slides that a ladder repeats, unless the reader does that.
-    pub repeats: Option<StalePictures>,
-    /// For that, the start of a packet that is not yet whole.
-    partial: Vec<u8>,
     /// What else of the input it loses, without listing that as a track.
     pub unlisted_losses: Vec<&'static str>,
     output: PipeReader<ChildStdout>,
@@ -114,11 +104,7 @@ impl Ffmpeg {
         opening: ladder::Opening,
         operator: &Operator,
     ) -> Result<(Option<ChildStdin>, Self), IngestError> {
-        let tracks = if rungs.is_empty() {
-            COPY.into()
-        } else {
-            ladder::options(rungs, opening, forgets_frame_rate())
-        };
+        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs, opening) };
         let tracks = format!("{tracks} {}", sound_map());
         let options = input.into_iter().map(String::from).chain(tracks.split(' ').map(Into::into));
         Self::start(options, stdin, rungs.is_empty(), operator)
@@ -159,8 +145,6 @@ impl Ffmpeg {
                 process,
                 is_live: false,
                 reads_file: false,
-                repeats: None,
-                partial: Vec::new(),
                 unlisted_losses: Vec::new(),
                 output,
                 log,
@@ -202,7 +186,7 @@ impl Ffmpeg {
             self.process.kill();
             return Err(IngestError::FfmpegHung);
         }
-        let Some((came, mut bytes)) = self.output.next().transpose()? else {
+        let Some((came, bytes)) = self.output.next().transpose()? else {
             return match self.process.wait() {
                 Some(status) if status.success() => Ok(None),
                 Some(status) if status.code().is_some() => {
@@ -219,11 +203,6 @@ impl Ffmpeg {
         let tracks = self.dropped.iter().flatten().map(String::as_str);
         let unlisted = self.unlisted_losses.iter().copied();
         tracks.chain(unlisted).for_each(|it| self.operator.warn_of_dropped(it));
-        if let Some(repeats) = &mut self.repeats {
-            bytes.splice(..0, self.partial.drain(..));
-            self.partial = bytes.split_off(bytes.len() - bytes.len() % PACKET_BYTES);
-            bytes = repeats.apply(&bytes);
-        }
         Ok(Some((came, bytes)))
     }
 
