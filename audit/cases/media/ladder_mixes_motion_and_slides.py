@@ -23,7 +23,7 @@ from media_rig import (
     tone,
     verdict,
 )
-from picture_rig import compare
+from picture_rig import compare, number, thumbnails
 
 seal()
 LADDER = "180p:800kbit,144p:600kbit,108p:400kbit"
@@ -45,6 +45,11 @@ def worst_skew_ms(data):
     return max(max(it) - min(it) for it in zip(*dates, strict=False))
 
 
+def keyframes_in(rung):
+    both = zip(thumbnails(rung), probe(rung, "packet=flags"), strict=True)
+    return [number(picture) for picture, packet in both if "K" in packet["flags"]]
+
+
 def trial(name, clip, then, options):
     ffmpeg(f"{numbered(then=then)} {tone()} -t 16 -fps_mode passthrough {X264} -c:a aac {options} {clip}")
 
@@ -60,7 +65,7 @@ def trial(name, clip, then, options):
         played, sent = len(times(show.output, "a:0")), len(times(clip, "a:0"))
         whole += [played > 0.95 * sent, ("slides_held" in show.log()) == bool(then)]
         whole.append(compare(f"{name} viewer", [path(clip)], show.output)[1] == [])
-        keyframes = [[it["flags"] for it in probe(rung, "packet=flags")] for rung in rungs]
+        keyframes = [keyframes_in(rung) for rung in rungs]
         skew_ms = worst_skew_ms(show.data)
         whole.append(skew_ms <= 100)
         print(f"{name}: keyframes' dates differ by up to {skew_ms} ms")

@@ -49,6 +49,7 @@ mod sound_joint;
 mod sound_pace;
 mod sound_repeats;
 mod splitter;
+mod stand_in;
 #[cfg(test)]
 mod tests;
 pub mod ts;

@@ -76,6 +76,11 @@ impl Config {
         })
     }
 
+    /// Low complexity, at 48 kHz, in stereo.
+    pub fn usual() -> Self {
+        Self::parse(&[0x11, 0x90]).expect("it is valid")
+    }
+
     pub fn sample_rate(&self) -> u32 {
         self.sample_rate
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::captions::{self, CaptionQueue};
+use crate::frame::Language;
 use crate::mp4::{self, Chunk, Codec, Init, Kind};
 use crate::remuxer::remuxable;
 use crate::ts::{self, PACKET_BYTES, Packet, PcrStep, PcrTracker};
@@ -183,16 +184,17 @@ impl Description {
         self.codec = self.codec.take().or_else(|| ts::h265_codec_name(keyframe));
         let sounds =
             map.described_streams().filter(|it| map.sound_streams().any(|(_, pid)| pid == it.1));
-        let sound = |(stream_type, _, language): (u8, u16, crate::frame::Language)| {
-            let codec = match stream_type {
-                0x03 | 0x04 => Some("mp4a.40.34"),
-                0x0f => Some("mp4a.40.2"),
-                0x81 => Some("ac-3"),
-                0x87 => Some("ec-3"),
+        let sound = |((stream_type, _, language), codec): ((_, _, Language), ts::SoundCodec)| {
+            // DVB lists Dolby's codecs as private data.
+            let codec = match (stream_type, codec.name) {
+                (0x03 | 0x04, _) => Some("mp4a.40.34"),
+                (0x0f, _) => Some("mp4a.40.2"),
+                (_, "AC-3") => Some("ac-3"),
+                (_, "E-AC-3") => Some("ec-3"),
                 _ => None,
             };
             Sound { language: language.code(), codec: codec.map(String::from), channels: None }
         };
-        self.sounds = sounds.map(sound).collect();
+        self.sounds = sounds.zip(map.sound_codecs()).map(sound).collect();
     }
 }

@@ -101,7 +101,11 @@ impl Framer {
         let len = bytes.len();
         let unit = match (&opened, &kind) {
             (b"ftyp", b"moov") => {
-                self.init = Init::parse(bytes, self.only_audio.unwrap_or(0));
+                self.init = Init::parse_with(
+                    bytes,
+                    self.only_audio.unwrap_or(0),
+                    self.only_audio.is_some(),
+                );
                 if let (Some(init), Some(_)) = (&mut self.init, self.only_audio) {
                     self.silence.leave_out_if_stopped(init);
                     init.remove_other_tracks();

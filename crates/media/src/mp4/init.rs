@@ -6,6 +6,8 @@ use crate::frame::{Language, TICKS_PER_S};
 use crate::{aac, h264};
 
 const MAX_TRACKS: usize = 16;
+/// The name of the silence that holds a place for sound which has not begun. See journal 4203.
+pub(super) const STAND_IN: &[u8] = b"swarmcast stand-in\0";
 /// The fixed fields of a sample entry, before its boxes.
 pub(super) const VISUAL_ENTRY_BYTES: usize = 78;
 const AUDIO_ENTRY_BYTES: usize = 28;
@@ -65,17 +67,31 @@ impl Init {
     /// `None` unless it is fragmented, and has video or audio. Its audio track is the one with this
     /// `audio_index`, or else the first.
     pub fn parse(bytes: Vec<u8>, audio_index: usize) -> Option<Self> {
+        Self::parse_with(bytes, audio_index, false)
+    }
+
+    /// The same. Only a browser `needs_stand_in`, and all others pass over such a track.
+    pub(super) fn parse_with(
+        bytes: Vec<u8>,
+        audio_index: usize,
+        needs_stand_in: bool,
+    ) -> Option<Self> {
         let moov = boxes::find(&bytes, &[b"moov"])?;
         let mvex = boxes::find(moov, &[b"mvex"])?;
         let movie_timescale = boxes::find(moov, &[b"mvhd"]).and_then(word_after_dates);
-        let traks = boxes::all(moov, b"trak").take(MAX_TRACKS);
+        let is_stand_in =
+            |trak| boxes::find(trak, &[b"mdia", b"hdlr"]).is_some_and(|it| it.ends_with(STAND_IN));
+        let traks = Vec::from_iter(
+            boxes::all(moov, b"trak").filter(|it| needs_stand_in || !is_stand_in(it)),
+        );
         let (video, audio): (Vec<_>, Vec<_>) = traks
+            .iter()
+            .take(MAX_TRACKS)
             .filter_map(|trak| Track::parse(trak, mvex, movie_timescale))
             .partition(|it| it.kind == Kind::Video);
         let chosen = [video.first(), audio.get(audio_index).or(audio.first())];
         let tracks = Vec::from_iter(chosen.into_iter().flatten().cloned());
-        let has_unplayed_tracks =
-            boxes::all(moov, b"trak").count() > video.len().min(1) + audio.len();
+        let has_unplayed_tracks = traks.len() > video.len().min(1) + audio.len();
         (!tracks.is_empty()).then_some(Self { bytes, tracks, audio, has_unplayed_tracks })
     }
 

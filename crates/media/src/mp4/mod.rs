@@ -24,7 +24,9 @@ pub use holds::holds_chunks;
 pub use init::{Codec, Init, Kind, Track};
 pub use shift::{shifted, shifted_by_track};
 pub use sound_files::SoundFiles;
-pub use write::{AudioTrack, OWN_BRANDS, TrackRun, audio_id, write_chunk, write_init};
+pub use write::{
+    AudioTrack, OWN_BRANDS, TrackRun, audio_id, write_chunk, write_init, write_init_with_stand_in,
+};
 
 use crate::frame::TICKS_PER_S;
 

@@ -46,7 +46,7 @@ pub use frame_starts::{FrameStart, frame_starts};
 use framer::Framer;
 pub use handover::SoundHandover;
 pub use last_picture::LastPicture;
-pub(crate) use map::ProgramMap;
+pub(crate) use map::{ProgramMap, SoundCodec};
 pub use merge::SoundMerger;
 pub(crate) use mux::{Muxer, untimed_picture};
 use packet::Codec;

@@ -10,8 +10,6 @@ use super::select::in_whole_cycles;
 use crate::frame::TICKS_PER_S;
 use crate::{MediaTime, aac};
 
-/// AAC of low complexity, at 48 kHz, in stereo.
-const CONFIG: [u8; 2] = [0x11, 0x90];
 const PES_HEADER_BYTES: usize = 14;
 /// Ten minutes.
 const MOST_FRAMES: i64 = 28_125;
@@ -64,7 +62,7 @@ impl Silence {
             stream_id,
         };
         Some(match self {
-            Self::Aac => (AAC_STREAM, Frame::of(&aac::Config::parse(&CONFIG)?)?),
+            Self::Aac => (AAC_STREAM, Frame::of(&aac::Config::usual())?),
             Self::Mpeg => {
                 (0x03, frame(&[&[0xff, 0xfb, 0x14, 0][..], &[0; 92]].concat(), 1_152, 0xc0))
             }

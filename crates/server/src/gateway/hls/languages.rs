@@ -20,17 +20,13 @@ pub(super) struct Languages {
     /// The codec of the first sound, when there last was any.
     #[serde(default)]
     sound_codec: Option<String>,
-    /// There has been a time with no sound.
-    #[serde(default)]
-    was_silent: bool,
 }
 
 impl Languages {
     /// Takes the `tracks` that there are at this `date`.
     pub fn follow(&mut self, tracks: &Description, date: Duration) {
-        match tracks.sounds.first() {
-            Some(first) => self.sound_codec.clone_from(&first.codec),
-            None => self.was_silent |= *tracks != Description::default(),
+        if let Some(first) = tracks.sounds.first() {
+            self.sound_codec.clone_from(&first.codec);
         }
         // A single sound stays with its picture, which every player can manage.
         let sounds = if tracks.sounds.len() > 1 { &tracks.sounds[..] } else { &[] };
@@ -44,7 +40,6 @@ impl Languages {
     pub fn recall(&mut self, tracks: &Description, date: Duration) {
         let mut then = Self::default();
         then.follow(tracks, date);
-        self.was_silent |= then.was_silent;
         self.sound_codec = self.sound_codec.take().or(then.sound_codec);
         self.sounds.recall(then.sounds, date);
         self.subtitles.recall(then.subtitles, date);
@@ -53,7 +48,7 @@ impl Languages {
 
     /// What a newcomer is to be given where there is no sound. See journal 2661.
     pub fn silence(&self) -> Silence {
-        let codec = self.sound_codec.as_deref().filter(|_| self.was_silent);
+        let codec = self.sound_codec.as_deref();
         Silence::ALL.into_iter().find(|it| Some(it.codec()) == codec).unwrap_or_default()
     }
 

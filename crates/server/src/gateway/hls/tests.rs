@@ -452,9 +452,8 @@ fn silence_is_in_the_codec_of_the_sound_that_came_before_or_after_it() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_player_that_joined_before_a_silence_gets_it_in_its_own_codec() {
-    assert!(master_after(&[Some("ac-3")]).1.silence.codec() == "ac-3", "known issue");
+    assert!(master_after(&[Some("ac-3")]).1.silence.codec() == "ac-3");
 }
 
 #[test]
