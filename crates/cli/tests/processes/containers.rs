@@ -61,6 +61,28 @@ fn common_encryption_comes_out_untouched() {
 }
 
 #[test]
+fn encrypted_open_gops_in_cavlc_are_refused() {
+    let rig = Rig::new();
+    for (name, params) in
+        [("closed", "cabac=0"), ("cabac", "open-gop=1"), ("open", "open-gop=1:cabac=0")]
+    {
+        let recipe = format!(
+            "-f lavfi -i testsrc2=size=160x90 -t 1 -c:v libx264 -g 10 -x264-params b-adapt=0:{params} \
+             -movflags frag_keyframe+empty_moov -encryption_scheme cenc-aes-ctr -encryption_key {KEY} \
+             -encryption_kid {KEY} {}",
+            rig.path(&format!("{name}.mp4")).display()
+        );
+        Process::spawn(&mut recent_ffmpeg(&recipe)).succeeds();
+        let mut origin = rig.spawn(&format!("{ORIGIN} --input {name}.mp4"));
+        if name == "open" {
+            origin.fails_with("turn off open GOPs");
+        } else {
+            origin.succeeds();
+        }
+    }
+}
+
+#[test]
 fn rtmp_is_carried_as_cmaf_and_needs_no_ffmpeg() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let footage = Footage::shoot(&rig, 1);
