@@ -69,7 +69,10 @@ export function lanesFor({ bytes, type }) {
     return [{ type, pick: (segment) => segment }];
   return [
     { type: `video/mp4; codecs="${video}"`, pick: (segment) => pick(segment, true) },
-    { type: `audio/mp4; codecs="${audio}"`, pick: (segment) => numberLayout(openGaps(pick(segment, false))) },
+    {
+      type: `audio/mp4; codecs="${audio}"`,
+      pick: (segment) => numberLayout(openGaps(pick(segment, false))),
+    },
   ];
 }
 
@@ -84,7 +87,10 @@ export const isAdts = (bytes) => bytes[0] === 0xff;
 
 /** Wraps an ADTS frame as a `chunk`, with the `init` that it needs in place of the `usual` one for the sound. */
 export function wrapAdts(frame, usual) {
-  const [rateIndex, channels] = [(frame[2] >> 2) & 15, ((frame[2] & 1) << 2) | (frame[3] >> 6) || 2];
+  const [rateIndex, channels] = [
+    (frame[2] >> 2) & 15,
+    ((frame[2] & 1) << 2) | (frame[3] >> 6) || 2,
+  ];
   const [init, rate] = [usual.slice(), SAMPLE_RATES[rateIndex]];
   const find = (...path) => [...boxesAt(init, ["moov", "trak", ...path])][0];
   const descriptions = find("mdia", "minf", "stbl", "stsd");

@@ -33,8 +33,8 @@ def look(path):
     fields = "width,height,sample_aspect_ratio,color_range,color_space,color_transfer,color_primaries"
     argv = ["ffprobe", "-v", "quiet", "-show_entries", f"stream={fields}:stream_tags=language", "-of", "json", path]
     picture, sound = json.loads(sp.run(argv, capture_output=True).stdout).get("streams", [{}, {}])
-    language = sound.get("tags", {}).get("language", "und")
-    return {**{it: picture.get(it) for it in fields.split(",")}, "language": "" if path.startswith("http") else language}
+    language = "" if path.startswith("http") else sound.get("tags", {}).get("language", "und")
+    return {**{it: picture.get(it) for it in fields.split(",")}, "language": language}
 
 
 def run(name, cause=None):
@@ -49,7 +49,8 @@ def run(name, cause=None):
     box.watch(name + "-app", box.read(name + ".data/link").strip())
     sandbox.wait_for(lambda: time.sleep(0.2) or "plays the replay" in box.said(name), 60)
     box.run("export", name + ".data", "--output", box.path(name + "-export.mp4"))
-    places = [box.path(name + "-app.ts"), get(f"http://127.0.0.1:{port}/hls/master.m3u8")[1], box.path(name + "-export.mp4")]
+    hls = get(f"http://127.0.0.1:{port}/hls/master.m3u8")[1]
+    places = [box.path(name + "-app.ts"), hls, box.path(name + "-export.mp4")]
     true = look(box.path(name))
     wrong = [(it, seen) for it in places if (seen := look(it)) not in (true, {**true, "language": ""})]
     print(f"{name}: {true}; wrong: {wrong}")

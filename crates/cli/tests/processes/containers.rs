@@ -70,7 +70,7 @@ fn encrypted_open_gops_in_cavlc_are_refused() {
             "-f lavfi -i testsrc2=size=160x90 -t 1 -c:v libx264 -g 10 -x264-params b-adapt=0:{params} \
              -movflags frag_keyframe+empty_moov -encryption_scheme cenc-aes-ctr -encryption_key {KEY} \
              -encryption_kid {KEY} {}",
-            rig.path(&format!("{name}.mp4")).display()
+            rig.path(format!("{name}.mp4")).display()
         );
         Process::spawn(&mut recent_ffmpeg(&recipe)).succeeds();
         let mut origin = rig.spawn(&format!("{ORIGIN} --input {name}.mp4"));

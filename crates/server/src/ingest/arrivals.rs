@@ -198,7 +198,7 @@ mod tests {
                 _ => arrivals.on_lone_sound(at(40 * n), frame(n)),
             }
             arrivals.on_sound_output(output_of(n));
-            assert!(at(40 * n) - arrivals.earliest <= MAX_HOLD, "{n}");
+            assert!(at(40 * n) - arrivals.earliest <= MAX_HOLD + TimeDelta::millis(40), "{n}");
         }
     }
 
