@@ -1182,6 +1182,11 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [3954. The audit of 0.6.0](3954-the-audit-of-0-6-0.md)
 - [4000. A gate of rates](4000-a-gate-of-rates.md)
 - [4001. What the checks of 0.6.0 left untraced](4001-what-the-last-checks-left-untraced.md)
+- [4200. AAC that says more than an ADTS header can](4200-aac-that-says-more-than-adts.md)
+- [4201. What only a container says of a picture](4201-what-only-a-container-says.md)
+- [4202. No slides under a ladder](4202-no-slides-under-a-ladder.md)
+- [4203. Sound that begins or changes between keyframes](4203-sound-that-begins-or-changes.md)
+- [4204. Encrypted open GOPs, again](4204-encrypted-open-gops-again.md)
 - [4250. The edge's bill is its log](4250-the-bill-is-the-edges-log.md)
 - [4251. An earlier release sets the bill aside](4251-an-earlier-release-sets-the-bill-aside.md)
 - [4252. Counting those who watch old video](4252-counting-those-who-watch-old-video.md)
