@@ -4,7 +4,7 @@
 
 **The cause.** A backlog's entry is tried only at the address that it had when it was missed.
 
-**Still open.** No fix was built, since neither of the two that were thought through is small.
+**It was [fixed later](4100-an-hls-segment-is-known-by-its-bytes.md).** No fix was built then, since neither of the two that were thought through is small.
 
 | Way | Why not |
 |---|---|

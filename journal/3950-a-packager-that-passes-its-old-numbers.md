@@ -1,6 +1,6 @@
 # 3950. A packager that passes its old numbers unseen
 
-**Found by** the tenth outside check, in a reading of 3817's fix. It is **not fixed**. A packager with a window of five segments started again with the same names, and passed its old numbers during an outage of 13 s. The export lacked 300 pictures, 200 of which were still listed, and named no hole. One that had made only two segments lost 100, if the origin restarted too.
+**Found by** the tenth outside check, in a reading of 3817's fix. It was [fixed later](4100-an-hls-segment-is-known-by-its-bytes.md). A packager with a window of five segments started again with the same names, and passed its old numbers during an outage of 13 s. The export lacked 300 pictures, 200 of which were still listed, and named no hole. One that had made only two segments lost 100, if the origin restarted too.
 
 **Cause, by reading.** `Worker::has_restarted` compares a namesake's bytes only while the playlist begins at 0 or 1. In the second case, the restarted origin had dated the last segment afresh.
 

@@ -3,6 +3,7 @@
 import contextlib
 import glob
 import http.server
+import os
 import threading
 import time
 
@@ -67,6 +68,14 @@ class Site:
 def together(work, *cases):
     for thread in [Clock().at(0, lambda case=case: work(*case)) for case in cases]:
         thread.join()
+
+
+def export_log(output, tag):
+    """What viewers were sent. `--rendition` would read the saved input, so this leaves that out of sight."""
+    os.makedirs(view := path(f"{output}.folder"))
+    for name in ("link", "log", "log.ends"):
+        os.symlink(path(f"{tag}/{name}"), f"{view}/{name}")
+    return export(output, view, "--rendition", "0")
 
 
 def exported(tag, *folders):

@@ -7,7 +7,7 @@ import shutil
 import time
 
 from _hls_faults import HEAD, film, hang
-from _hls_input import Site, together
+from _hls_input import Site, export_log, together
 from _recording import export, failed, megabytes, path, runs, small_disk, verdict
 
 NULL_PACKET = b"\x47\x1f\xff\x10" + b"\xff" * 184
@@ -27,7 +27,7 @@ def playlist(_: str, seconds: float) -> str:
 
 
 def recorded(tag: str, when: str) -> set[int]:
-    export(f"{tag}-{when}-input.mp4", tag), export(f"{tag}-{when}-log.mp4", tag, "--rendition", "0")
+    export(f"{tag}-{when}-input.mp4", tag), export_log(f"{tag}-{when}-log.mp4", tag)
     saved, logged = (set(film.pictures(f"{tag}-{when}-{it}.mp4")) for it in ("input", "log"))
     print(tag, when, "input", runs(sorted(saved)), "log", runs(sorted(logged)), megabytes(tag, "log"))
     return saved | logged

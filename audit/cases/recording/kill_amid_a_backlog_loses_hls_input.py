@@ -4,7 +4,8 @@ sent and logged. Control: the backlog comes at once."""
 import re
 
 from _hls_faults import Case, film, follow_all, hang, ladder, low_latency, short
-from _recording import export, repeats, verdict
+from _hls_input import export_log
+from _recording import failed, repeats, verdict
 
 
 def is_out(_: str, seconds: float) -> bool:
@@ -24,6 +25,7 @@ got = follow_all(
 )
 found = {}
 for tag, result in got.items():
-    export(f"{tag}-log.mp4", tag, "--rendition", "0")
+    if export_log(f"{tag}-log.mp4", tag)[0]:
+        failed("the log cannot be exported")
     found[tag] = len(set(film.pictures(f"{tag}-log.mp4")) - set(result.pictures) - {-1}), repeats(result.pictures)
 verdict(any(map(any, found.values())), f"logged pictures that the export lacks, and repeats: {found}")

@@ -14,6 +14,7 @@ use swarmcast_server::log::input::Session;
 use super::copies::{UnreadCopies, sources};
 use super::destination::Destination;
 use super::folder_reader::{Choice, HAS_OFF_AIR};
+use super::hls_input::{self, HAS_OTHERS};
 use super::index::{Group, GroupId};
 use super::lanes::lanes;
 use super::lone_sound::LoneSound;
@@ -68,7 +69,8 @@ pub fn export(args: &ExportArgs) -> Result<()> {
 
 fn write_recording(args: &ExportArgs) -> Result<()> {
     ensure!(args.data.len() <= 2, "only two folders can be joined; name no more");
-    let input = args.input.unwrap_or(0);
+    let rendition = args.rendition.filter(|_| !hls_input::is_all_in(&args.data));
+    let input = args.input.or(args.rendition.filter(|_| rendition.is_none())).unwrap_or(0);
     ensure!(
         args.raw || input < Session::OFF_AIR,
         "--input {input} needs --raw; a whole export of --input {} to a FILE gives each encoder that \
@@ -81,9 +83,9 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         "the two folders are of different streams; name an origin's and its standby's"
     );
     let format = output::format(args.format, &args.output);
-    let choice = args.rendition.map_or(Choice::Input(input, format), Choice::Rendition);
+    let choice = rendition.map_or(Choice::Input(input, format), Choice::Rendition);
     let mut writer = Writer::new(Destination::open(&args.output, &args.data)?, format);
-    writer.is_rendition = args.rendition.is_some();
+    writer.is_rendition = rendition.is_some();
     let (mut folders, unread) = sources(&args.data, choice)?;
     let mut notes = match &folders[..] {
         _ if args.raw => {
@@ -111,6 +113,9 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     let writes_off_air = args.window.is_everything()
         && writer.destination.files().is_some()
         && notes.extract_if(.., |it| it.ends_with(HAS_OFF_AIR)).count() > 0;
+    let writes_others = args.window.is_everything()
+        && writer.destination.files().is_some()
+        && notes.extract_if(.., |it| it.ends_with(HAS_OTHERS)).count() > 0;
     notes.iter().for_each(|note| say(note));
     writer.write(InputExporter::finish)?;
     if writer.is_empty {
@@ -142,6 +147,11 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
             }
             false => format!("Sound that came before any picture is in {}.", path.display()),
         });
+    }
+    if writes_others {
+        hls_input::write_others(&args.data, input, &args.output, format)?
+            .iter()
+            .for_each(|it| say(it));
     }
     if writes_off_air {
         for nth in 0..args.data.len() {

@@ -13,6 +13,7 @@ mod encoder_lag;
 mod export;
 mod far_lag;
 mod folder_reader;
+mod hls_input;
 mod holes;
 mod index;
 mod join;

@@ -1,14 +1,13 @@
 //! `swarmcast verify`.
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use swarmcast_media::objects::MissingEntries;
 use swarmcast_server::log::input::{Cover, InputFinding, replay_input};
 use swarmcast_server::log::{CopiedRun, Finding, Flaw, has_log, replay};
 
+use super::hls_input;
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use crate::link_file;
 use crate::quantity::megabytes;
@@ -57,14 +56,12 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         .map(|name| Tally { name, flaws: 0, is_end_known: true });
 
     let mut sessions = Sessions::default();
-    let mut missing = BTreeMap::<u8, MissingEntries>::new();
+    let mut segments = hls_input::Index::default();
     replay_input(&args.data, |finding| -> Result<()> {
         match finding {
             InputFinding::Intact(record) => {
                 sessions.push(&record);
-                if let Some(label) = record.label() {
-                    missing.entry(record.session.input).or_default().push(&label);
-                }
+                segments.push(&record);
             }
             InputFinding::SentAs(_) => {}
             InputFinding::Unsaved(time) => writeln!(out, "{}", unsaved(time))?,
@@ -77,9 +74,9 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         input.report(&Finding::Flawed { file, offset: 0, flaw }, &mut out)?;
     }
     sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
-    for (input, entries) in missing.iter().filter(|(_, it)| it.count() > 0) {
-        let count = entries.count();
-        writeln!(out, "At least {count} of the HLS segments of input {input} were NOT recorded.")?;
+    for (input, timeline) in segments.finish() {
+        hls_input::describe_jumps(&timeline)
+            .try_for_each(|it| writeln!(out, "Input {input}: {it}"))?;
     }
 
     let (copied, damage) = CopiedRun::all_in(&args.data)?;

@@ -1,14 +1,16 @@
 //! Reads a folder as video that can be exported, and gathers what had to be left out of it.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use swarmcast_media::Omission;
-use swarmcast_media::objects::RecordingReader;
+use swarmcast_media::objects::{Label, RecordingReader, Timeline};
 use swarmcast_proto::Instant;
 
 use super::folder_reader::{self, Choice, Notes, TRY_THE_LOG};
+use super::hls_input::{self, HAS_OTHERS};
 use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::take_reader::NOT_COPIED;
@@ -29,7 +31,11 @@ pub fn read(
     choice: Choice,
     visit: impl FnMut(Slice) -> Result<()>,
 ) -> Result<Account> {
+    let (Choice::Input(input, _) | Choice::Rendition(input)) = choice;
     let mut reader = VideoReader {
+        folder,
+        input,
+        timeline: None,
         visit,
         take: None,
         last_read: None,
@@ -39,6 +45,10 @@ pub fn read(
     };
     let mut notes = folder_reader::read(folder, choice, |slice| reader.push(slice))?;
     reader.end_take()?;
+    if let Some(timeline) = &reader.timeline {
+        notes.losses.extend(hls_input::describe_jumps(timeline));
+        notes.losses.extend(timeline.others().map(|_| HAS_OTHERS.into()));
+    }
     let mut short_takes = Vec::new();
     for ((take, began), omission) in reader.omissions {
         let began = UNIX_EPOCH + Duration::from_micros((began - Instant::ZERO).as_micros() as u64);
@@ -58,7 +68,11 @@ pub fn read(
     Ok(Account { notes, short_takes, hls_holes: reader.hls_holes })
 }
 
-struct VideoReader<V> {
+struct VideoReader<'a, V> {
+    folder: &'a Folder,
+    input: u8,
+    /// Of the saved segments of HLS, once any has been met.
+    timeline: Option<Rc<Timeline>>,
     visit: V,
     /// The take that is being read, and when it began.
     take: Option<(Take, Instant)>,
@@ -69,14 +83,18 @@ struct VideoReader<V> {
     omissions: Vec<((Take, Instant), Omission)>,
 }
 
-impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
+impl<V: FnMut(Slice) -> Result<()>> VideoReader<'_, V> {
     fn push(&mut self, mut slice: Slice) -> Result<()> {
         let Slice { take, part, omissions, .. } = &mut slice;
         if self.last_read.replace(*take) != Some(*take)
             && !self.segments.as_mut().is_some_and(|it| it.resume(&part.bytes))
         {
             self.end_take()?;
-            self.segments = RecordingReader::of(&part.bytes);
+            if self.timeline.is_none() && Label::first_in(&part.bytes).is_some() {
+                self.timeline = Some(hls_input::timeline(&self.folder.path, self.input)?.into());
+            }
+            self.segments =
+                RecordingReader::of(&part.bytes, self.timeline.clone().unwrap_or_default());
         }
         let dated = *self.take.get_or_insert((*take, part.came));
         self.omissions.extend(omissions.drain(..).map(|it| (dated, it)));
@@ -89,7 +107,7 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<V> {
         let Some((dated, segments)) = self.take.take().zip(self.segments.take()) else {
             return Ok(());
         };
-        self.hls_holes.insert(dated.0, segments.holes().into());
+        self.hls_holes.insert(dated.0, segments.holes());
         let (parts, omissions) = segments.finish();
         self.omissions.extend(omissions.into_iter().map(|it| (dated, it)));
         parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(dated.0, part)))

@@ -4,27 +4,35 @@
 //! other, so the protocol knows nothing of names. `docs/spec/hls.md` gives the format, and the
 //! reader is `web/src/hls/pieces.js`. See journal 203.
 
+mod jumps;
 mod label;
+mod listings;
 mod pacer;
 mod reader;
 mod recording;
 #[cfg(any(test, feature = "samples"))]
 pub mod samples;
 mod saved;
-#[cfg(test)]
-mod saved_tests;
 mod segment;
+mod span;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 use std::time::Duration;
 
-pub use self::label::{Label, LabelKind, MissingEntries};
+pub use self::jumps::Jump;
+pub use self::label::Label;
+pub use self::listings::Listings;
 pub use self::pacer::{Pacer, Variant};
+pub use self::reader::is_object_stream;
 pub use self::recording::RecordingReader;
+pub use self::span::{Reading, Span};
+pub use self::timeline::Timeline;
 use crate::mp4::boxes;
 
 const LADDER: &boxes::FourCc = b"hlsl";
+const ROOT: &boxes::FourCc = b"hlsr";
 const HEADING: &boxes::FourCc = b"hlsi";
 const PIECE: &boxes::FourCc = b"hlsp";
 
@@ -49,6 +57,11 @@ impl Object {
     pub const MAX_NAME_BYTES: usize = 255;
     /// Ten seconds at 25 Mbit/s.
     pub const MAX_BYTES: usize = 32 << 20;
+
+    /// Its initialisation section, or nothing.
+    pub fn init_bytes(&self) -> &[u8] {
+        self.init.as_ref().map_or(&[], |(_, bytes)| bytes)
+    }
 
     /// The box that carries `len` bytes from `offset`. It can be understood without any other.
     fn piece(&self, offset: usize, len: usize) -> Vec<u8> {

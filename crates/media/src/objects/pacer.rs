@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::{HEADING, Object, ladder};
+use super::{HEADING, Object, ROOT, ladder};
 use crate::mp4::boxes;
 use crate::{MediaTime, Part};
 
@@ -35,6 +35,8 @@ pub struct Variant {
 /// Turns objects that arrive whole into a steady stream of [`Part`]s for each rendition.
 pub struct Pacer {
     variants: Vec<Variant>,
+    /// What every keyframe begins with.
+    opening: Vec<u8>,
     tracks: BTreeMap<usize, Track>,
     began: Instant,
     polled: Instant,
@@ -61,12 +63,19 @@ impl Pacer {
     pub fn new(variants: Vec<Variant>, now: Instant) -> Self {
         Self {
             owes_keyframe: vec![true; variants.len()],
+            opening: ladder(&variants),
             variants,
             tracks: BTreeMap::new(),
             began: now,
             polled: now,
             next_keyframe: now,
         }
+    }
+
+    /// Tells viewers the `hash` of the folder that names are relative to.
+    pub fn with_root(mut self, hash: &[u8]) -> Self {
+        self.opening.extend(boxes::write(ROOT, &[hash]));
+        self
     }
 
     /// Queues the next object of a track. One that is empty or beyond [`Object`]'s limits is left out.
@@ -110,7 +119,7 @@ impl Pacer {
             }
             let keyframe = std::mem::take(&mut self.owes_keyframe[usize::from(rendition)]);
             if keyframe {
-                bytes.splice(..0, ladder(&self.variants));
+                bytes.splice(..0, self.opening.iter().copied());
             }
             let (start, duration) = (since(self.began), Duration::ZERO);
             // We cannot see frames, and a standby needs only some steady count of progress.

@@ -1,6 +1,7 @@
 //! Makes one stream of video of a rendition's segments, for an export. See journal 1861.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
 
 use swarmcast_proto::Instant;
 
@@ -8,6 +9,7 @@ use super::label::Label;
 use super::reader::{ObjectReader, WholeObject, is_object_stream};
 use super::saved::SavedObjects;
 use super::segment::Segment;
+use super::timeline::Timeline;
 use crate::frame::{Elementary, millis};
 use crate::ledger::Ledger;
 use crate::mp4::Kind;
@@ -51,9 +53,10 @@ enum Reader {
 }
 
 impl RecordingReader {
-    /// For the stream that begins with these `bytes`, if it is one of segments.
-    pub fn of(bytes: &[u8]) -> Option<Self> {
-        let saved = Label::first_in(bytes).map(|_| SavedObjects::default());
+    /// For the stream that begins with these `bytes`, if it is one of segments. Saved ones are read as
+    /// the `timeline` of their folder and rendition has them.
+    pub fn of(bytes: &[u8], timeline: Rc<Timeline>) -> Option<Self> {
+        let saved = Label::first_in(bytes).map(|it| SavedObjects::new(timeline, &it));
         (saved.is_some() || is_object_stream(bytes)).then(|| Self { saved, ..Self::default() })
     }
 
@@ -79,8 +82,8 @@ impl RecordingReader {
     }
 
     /// The dates of the saved segments before which some may be missing.
-    pub fn holes(&self) -> &[Instant] {
-        self.saved.as_ref().map_or(&[], |it| &it.holes)
+    pub fn holes(&self) -> Vec<Instant> {
+        self.saved.as_ref().map(SavedObjects::holes).unwrap_or_default()
     }
 
     fn hold(&mut self, objects: Vec<WholeObject>) {
@@ -102,11 +105,7 @@ impl RecordingReader {
     /// The run has ended: returns what was still held, and all that was left out.
     pub fn finish(mut self) -> (Vec<Part>, Vec<Omission>) {
         let (objects, unfinished) = self.objects.finish();
-        let (saved, missing) = self.saved.as_mut().map(SavedObjects::finish).unwrap_or_default();
-        self.omissions.extend((missing > 0).then(|| Omission {
-            what: format!("at least {missing} of the HLS input's segments"),
-            why: Some("the origin could not fetch and save them in time".into()),
-        }));
+        let saved = self.saved.as_mut().map(SavedObjects::finish).unwrap_or_default();
         self.hold(objects);
         self.hold(saved);
         let mut parts = self.read_held();

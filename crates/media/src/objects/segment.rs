@@ -106,7 +106,7 @@ impl Segment {
 }
 
 /// `None` unless it is AAC.
-fn packed_frames(came: Instant, mut rest: &[u8]) -> Option<Vec<Elementary>> {
+pub(super) fn packed_frames(came: Instant, mut rest: &[u8]) -> Option<Vec<Elementary>> {
     let at = rest.windows(TIMESTAMP_OWNER.len()).position(|it| it == TIMESTAMP_OWNER)?;
     let start = i64::from_be_bytes(*rest[at + TIMESTAMP_OWNER.len()..].first_chunk()?) % (1 << 33);
     while rest.starts_with(b"ID3") {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::*;
-use crate::objects::{Label, LabelKind, Object, Pacer, RecordingReader, Variant};
+use crate::objects::{Label, Listings, Object, Pacer, RecordingReader, Variant};
 
 /// Segments of a second each, with their initialisation section.
 fn objects(segments: Vec<Vec<u8>>, init: Option<Vec<u8>>) -> Vec<Object> {
@@ -157,31 +157,51 @@ fn other_sound_has_its_own_initialisation_section_from_its_segments_first_pictur
     assert_eq!(Vec::from_iter(pictures), [25, 25, 50]);
 }
 
-fn label(nth: usize, kind: LabelKind) -> Label {
+fn label(nth: usize) -> Label {
     let (sequence, date) = (nth as u64, Duration::from_secs(nth as u64));
-    Label { kind, tracks: 1, sequence, date, digest: kind as u64, ..Label::default() }
+    Label {
+        tracks: 1,
+        sequence,
+        date,
+        digest: sequence + 2,
+        ends_segment: true,
+        ..Label::default()
+    }
 }
 
-/// These `numbers` of a `track`, as the origin saves them.
+/// As release 0.6 wrote it, with this number for its kind.
+fn of_kind(kind: u8, label: Label, bytes: &[u8]) -> Vec<u8> {
+    let mut written = label.write(&[], bytes);
+    written[8] = kind;
+    written
+}
+
+/// These `numbers` of a `track`, as release 0.6 saved them.
 fn saved(track: &[Object], numbers: Range<usize>) -> Vec<u8> {
     let write = |nth: usize| {
         let Object { init, bytes, .. } = &track[nth];
-        let label = Label { map: init.is_some().into(), ..label(nth, LabelKind::Fetched) };
+        let label = Label { map: init.is_some().into(), ..label(nth) };
         label.write(&init.clone().unwrap_or_default().1, bytes)
     };
     numbers.flat_map(write).collect()
 }
 
+/// How many pictures there are, and what is said of the rest.
 fn exported_sessions(sessions: &[Vec<u8>]) -> (usize, Vec<String>) {
+    let mut listings = Listings::default();
+    sessions.iter().for_each(|it| listings.push(it, true));
+    let timeline = listings.finish();
+    let jumps = Vec::from_iter(timeline.jumps.iter().map(|it| format!("{it:?}")));
     let sessions = Vec::from_iter(sessions.iter().map(|it| [Label::HEADERS, it].concat()));
-    let (mut reader, mut parts) = (RecordingReader::of(&sessions[0]).unwrap(), Vec::new());
+    let (mut reader, mut parts) =
+        (RecordingReader::of(&sessions[0], timeline.into()).unwrap(), Vec::new());
     for (nth, session) in sessions.iter().enumerate() {
         assert!(nth == 0 || reader.resume(session));
         parts.extend(session.chunks(1_000).flat_map(|it| reader.push(at_ms(0), it, false)));
     }
     let (rest, omissions) = reader.finish();
     let pictures = samples(&concat(&[parts, rest].concat()), Kind::Video).len();
-    (pictures, omissions.iter().map(ToString::to_string).collect())
+    (pictures, omissions.iter().map(ToString::to_string).chain(jumps).collect())
 }
 
 #[test]
@@ -204,25 +224,26 @@ fn an_initialisation_section_that_comes_after_a_restart_serves_the_segments_befo
 #[test]
 fn a_segment_that_was_noted_as_missing_is_named_unless_it_comes_later() {
     let track = in_ts(ENCODER);
-    let start = [saved(&track, 0..1), label(1, LabelKind::Missing).write(&[], &[])].concat();
+    let start = [saved(&track, 0..1), of_kind(2, label(1), &[])].concat();
     assert_eq!(exported_sessions(&[[start.clone(), saved(&track, 1..4)].concat()]), (100, vec![]));
     let (pictures, said) = exported_sessions(&[[start, saved(&track, 2..4)].concat()]);
-    assert!(pictures == 75 && said[0].starts_with("at least 1 of"), "{pictures} {said:?}");
+    assert!(pictures == 75 && said[0].contains("is_hole: true"), "{pictures} {said:?}");
 }
 
 #[test]
 fn a_whole_segment_adds_only_what_follows_the_parts_that_were_saved() {
-    let mut track = in_ts(ENCODER);
-    let whole = label(1, LabelKind::Overlapping).write(&[], &track[1].bytes);
-    track[1].bytes.truncate(20 * crate::ts::PACKET_BYTES);
-    let session = [saved(&track, 0..2), whole, saved(&track, 2..4)].concat();
+    let track = in_ts(ENCODER);
+    let part = Label { part: 1, digest: 99, ends_segment: false, ..label(1) };
+    let part = of_kind(0, part, &track[1].bytes[..20 * crate::ts::PACKET_BYTES]);
+    let whole = of_kind(1, label(1), &track[1].bytes);
+    let session = [saved(&track, 0..1), part, whole, saved(&track, 2..4)].concat();
     assert_eq!(exported_sessions(&[session]), (100, vec![]));
 }
 
 #[test]
 fn a_segment_that_was_saved_early_counts_once_whether_or_not_its_turn_came() {
     let track = in_ts(ENCODER);
-    let early = Label { digest: 0, ..label(2, LabelKind::Early) }.write(&[], &track[2].bytes);
+    let early = of_kind(3, label(2), &track[2].bytes);
     let start = [saved(&track, 0..1), early].concat();
     assert_eq!(exported_sessions(&[[start.clone(), saved(&track, 1..4)].concat()]), (100, vec![]));
     assert_eq!(exported_sessions(&[start.clone(), saved(&track, 3..4)]).0, 75);

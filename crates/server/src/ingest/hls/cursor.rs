@@ -34,6 +34,8 @@ pub struct News {
     pub entries: Vec<(String, Entry)>,
     /// The playlist did not follow on from the last.
     pub has_jumped: bool,
+    /// It is an old copy, or empty, and so says nothing of the present.
+    pub is_behind: bool,
     /// Some that are new are too old to be among the `entries`.
     pub has_skipped: bool,
 }
@@ -41,29 +43,30 @@ pub struct News {
 impl Cursor {
     /// `input` is where the playlist that the operator named came from, after any redirection.
     pub fn new(input: &Url) -> Self {
-        let root = input.path().rfind('/').map_or("", |slash| &input.path()[..=slash]).into();
+        let root = root_of(input);
         let (seen, queries) = Default::default();
         Self { root, seen, confirmed: Instant::LONG_AGO, queries }
     }
 
     /// The same playlist has a new address, as [`Self::new`] takes it.
     pub fn readdress(&mut self, input: &Url) {
-        self.root = Self::new(input).root;
+        self.root = root_of(input);
     }
 
     /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
     pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
         let is_usual = self.queries.judge(now, &playlist.entries);
         let keys = self.keys(&playlist.entries);
+        let behind = News { is_behind: true, ..News::default() };
         if keys.is_empty() {
-            return News::default();
+            return behind;
         }
         let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
         let (first_new, has_jumped) = match keys.iter().rposition(|it| Some(it) == self.seen.back())
         {
             Some(last) => (last + 1, false),
             None if self.is_stale(&keys, playlist) && now - self.confirmed < patience => {
-                return News::default();
+                return behind;
             }
             None => (keys.len() - 1, !std::mem::take(&mut self.seen).is_empty()),
         };
@@ -80,7 +83,7 @@ impl Cursor {
             }
             behind_s += entry.duration.as_secs_f64();
         }
-        News { has_skipped: entries.len() < new.len(), entries, has_jumped }
+        News { has_skipped: entries.len() < new.len(), entries, has_jumped, is_behind: false }
     }
 
     /// Whether a `playlist` with these `keys` is an old copy of one that has been seen. It may end with
@@ -93,7 +96,7 @@ impl Cursor {
     }
 
     /// Sequence numbers and names that tell `entries` apart, whatever their queries are.
-    pub(super) fn keys(&self, entries: &[Entry]) -> Vec<(u64, String)> {
+    fn keys(&self, entries: &[Entry]) -> Vec<(u64, String)> {
         let names = self.names(entries, &vec![true; entries.len()]);
         let names = names.into_iter().map(|it| it.replacen('?', "", 1));
         entries.iter().map(|it| it.sequence).zip(names).collect()
@@ -141,6 +144,16 @@ pub fn without_secrets(name: String) -> String {
     if !secret.starts_with('/') && !secret.contains('?') {
         return name;
     }
+    format!("{host} /{}{mark}{range}", hex::encode(hash_of(secret)))
+}
+
+/// The folder of a playlist, with its last slash.
+pub fn root_of(playlist: &Url) -> String {
+    playlist.path().rfind('/').map_or("", |slash| &playlist.path()[..=slash]).into()
+}
+
+/// What viewers get in place of a `secret`.
+pub fn hash_of(secret: &str) -> [u8; 16] {
     let hash = ring::digest::digest(&ring::digest::SHA256, secret.as_bytes());
-    format!("{host} /{}{mark}{range}", hex::encode(&hash.as_ref()[..16]))
+    *hash.as_ref().first_chunk().expect("a hash has 32 bytes")
 }

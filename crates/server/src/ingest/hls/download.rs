@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_media::objects::Object;
+use swarmcast_media::objects::{Object, Reading};
 
 use super::playlist::{Entry, Map};
 use super::timing::{MAX_POLL_INTERVAL, POLLS_PER_ENTRY};
@@ -50,6 +50,17 @@ impl Downloader {
             *bytes = with_retry(get, entry.duration).unwrap_or_default();
         }
         Some((*id, bytes.clone()))
+    }
+}
+
+/// Whether a whole segment's `bytes` seem not to be all of it, as when a server answers too soon.
+pub fn is_doubtful(entry: &Entry, bytes: &[u8], reading: Reading) -> bool {
+    const AES_BLOCK_BYTES: usize = 16;
+    match reading {
+        _ if entry.is_encrypted => bytes.is_empty() || !bytes.len().is_multiple_of(AES_BLOCK_BYTES),
+        Reading::Timed(span) => span.is_shorter_than(entry.duration),
+        Reading::Untimed => false,
+        Reading::Unknown => true,
     }
 }
 

@@ -9,10 +9,10 @@
 //! off while we wait for it. See journal 203.
 
 mod allowance;
-mod backlog;
+mod cookies;
 mod cursor;
 mod download;
-mod fetcher;
+mod loose;
 mod places;
 mod plan;
 mod playlist;
@@ -27,6 +27,7 @@ mod timing;
 mod track;
 mod transport;
 mod upstream;
+mod wants;
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -37,8 +38,8 @@ use swarmcast_media::objects::Pacer;
 use swarmcast_proto::Instant;
 use url::Url;
 
+use self::cookies::Cookies;
 pub use self::cursor::Cursor;
-use self::plan::Packager;
 pub use self::plan::Plan;
 pub use self::playlist::Playlist;
 use self::playlist::Variables;
@@ -65,9 +66,15 @@ pub(super) fn follow(
     egress: Egress,
     sender: &IngestSender,
 ) {
-    let resolver = ScopedResolver::new(url);
-    let mut planner =
-        Planner { url: url.clone(), resolver, egress, pending: None, asked: Instant::LONG_AGO };
+    let (resolver, cookies) = (ScopedResolver::new(url), Cookies::default());
+    let mut planner = Planner {
+        url: url.clone(),
+        resolver,
+        cookies,
+        egress,
+        pending: None,
+        asked: Instant::LONG_AGO,
+    };
     let (mut following, mut plan_error) = (None::<Following>, None);
     let mut last_sent = None;
     let mut tap = sender.tap.clone().map(|it| Arc::new(HlsTap::new(it)));
@@ -76,12 +83,13 @@ pub(super) fn follow(
         match planner.poll(is_troubled) {
             Some(Ok(plan)) if following.as_ref().is_none_or(|it| !it.plan.is_like(&plan)) => {
                 sender.operator.notify(format!("Following {}: {}.", shown(url), describe(&plan)));
+                if let Some(line) = plan.unread.as_ref().filter(|_| plan.tracks[0] != plan.source) {
+                    sender.operator.notify(format!("Trouble with {}: {line}.", shown(url)));
+                }
                 for (rendition, &rate) in plan.mean_rates.iter().enumerate() {
                     sender.operator.declare_rate(rendition, rate);
                 }
-                let packager =
-                    following.as_ref().map_or(Packager::Same, |it| plan.packager_after(&it.plan));
-                following = Some(Following::start(plan, packager, &planner, tap.as_ref()));
+                following = Some(Following::start(plan, &planner, tap.as_ref()));
             }
             Some(Ok(plan)) => following.iter_mut().for_each(|it| it.readdress_troubled(&plan)),
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
@@ -122,6 +130,7 @@ pub(super) fn follow(
 struct Planner {
     url: Url,
     resolver: ScopedResolver,
+    cookies: Cookies,
     egress: Egress,
     pending: Option<thread::JoinHandle<Result<Plan, FetchError>>>,
     asked: Instant,
@@ -129,7 +138,7 @@ struct Planner {
 
 impl Planner {
     fn upstream(&self) -> Upstream {
-        Upstream::new(self.resolver.clone(), self.egress.clone())
+        Upstream::new(self.resolver.clone(), self.cookies.clone(), self.egress.clone())
     }
 
     fn poll(&mut self, is_wanted: bool) -> Option<Result<Plan, FetchError>> {
@@ -156,15 +165,15 @@ struct Following {
 }
 
 impl Following {
-    fn start(plan: Plan, packager: Packager, planner: &Planner, tap: Option<&Arc<HlsTap>>) -> Self {
+    fn start(plan: Plan, planner: &Planner, tap: Option<&Arc<HlsTap>>) -> Self {
         let (sender, events) = mpsc::sync_channel(QUEUE);
         let start = |number| {
-            let saver =
-                tap.map(|tap| Saver::start(&plan, packager, number, planner.upstream(), tap));
+            let saver = tap.map(|tap| Saver::start(&plan, number, planner.upstream(), tap));
             Track::start(&plan, number, planner.upstream(), saver, sender.clone())
         };
         let later_plans = (0..plan.tracks.len()).map(start).collect();
-        let pacer = Pacer::new(plan.variants.clone(), clock::now());
+        let root = cursor::hash_of(&cursor::root_of(&plan.source));
+        let pacer = Pacer::new(plan.variants.clone(), clock::now()).with_root(&root);
         Self { problems: vec![None; plan.tracks.len()], plan, pacer, events, later_plans }
     }
 
@@ -196,6 +205,7 @@ impl Following {
                 Event::Jumped => notices.push(format!(
                     "{track} has jumped, as when a packager starts again; following it from its end."
                 )),
+                Event::Unread(line) => notices.push(format!("Trouble with {track}: {line}.")),
                 Event::Health(problem) if problem == self.problems[number] => {}
                 Event::Health(problem) => {
                     notices.push(match &problem {

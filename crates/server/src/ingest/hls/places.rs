@@ -1,8 +1,9 @@
 //! Where one track is saved: in each of the renditions that have it.
 
-use swarmcast_media::objects::{Label, LabelKind, Object};
+use swarmcast_media::objects::{Label, Object};
 
 use super::plan::Plan;
+use super::wants::Saving;
 use crate::log::input::HlsTap;
 
 #[derive(Clone)]
@@ -24,18 +25,8 @@ impl Places {
         Self(places.collect())
     }
 
-    /// The first input that has it, and which of that one's tracks it is.
-    pub fn first(&self) -> Option<(u8, u8)> {
-        self.0.first().map(|it| (it.input, it.track))
-    }
-
-    /// With no `object`, the entry is noted as missing.
-    pub fn write(&self, tap: &HlsTap, mut label: Label, object: Option<&Object>) {
-        match object {
-            Some(object) => label.digest = u64::from_be_bytes(object.digest),
-            None => label.kind = LabelKind::Missing,
-        }
-        let init = object.and_then(|it| it.init.as_ref()).map_or(&[][..], |(_, bytes)| bytes);
+    pub fn write(&self, tap: &HlsTap, Saving { label, object }: Saving<'_>) {
+        let init = object.map_or(&[][..], Object::init_bytes);
         let bytes = object.map_or(&[][..], |it| &it.bytes);
         for &Place { input, track, tracks } in &self.0 {
             tap.save(input, &Label { track, tracks, ..label }, init, bytes);

@@ -6,7 +6,7 @@ use swarmcast_media::objects::Variant;
 use swarmcast_proto::{MAX_RENDITIONS, Rate};
 use url::Url;
 
-use super::playlist::{Playlist, Variables};
+use super::playlist::{Playlist, UnreadLine, Variables};
 
 /// All that is taken from the playlist that the operator named.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,28 +21,22 @@ pub struct Plan {
     pub tracks: Vec<Url>,
     /// What those may import.
     pub variables: Variables,
-}
-
-/// Whether a plan's sequence numbers mean what those that were saved before it do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Packager {
-    /// It keeps a playlist of the last plan. A run's first plan is taken to do so.
-    Same,
-    /// It keeps none, so its numbers may be behind or ahead.
-    Other,
+    /// What could not be read of that playlist.
+    pub unread: Option<UnreadLine>,
 }
 
 impl Plan {
     /// Each variant stream becomes a rendition, with its default audio. Other languages and
     /// subtitles are left to the CDN, since every viewer of a rendition receives all of it.
     pub fn new(playlist: Playlist, source: Url) -> Self {
-        let Playlist { variants: mut streams, audio, variables, .. } = playlist;
+        let Playlist { variants: mut streams, audio, variables, unread, .. } = playlist;
         let mut plan = Self {
             source,
             variants: Vec::new(),
             mean_rates: Vec::new(),
             tracks: Vec::new(),
             variables,
+            unread,
         };
         if streams.is_empty() {
             let tracks = vec![plan.track(plan.source.clone())];
@@ -81,14 +75,6 @@ impl Plan {
             .map(|it| &it.tracks)
             .eq(other.variants.iter().map(|it| &it.tracks));
         self.variants == other.variants || (has_same_tracks && has_same_files)
-    }
-
-    /// Whose plan this is, if it takes the place of an `earlier` one.
-    pub fn packager_after(&self, earlier: &Self) -> Packager {
-        let is_kept = |url: &Url| {
-            earlier.tracks.iter().any(|it| it.origin() == url.origin() && it.path() == url.path())
-        };
-        if self.tracks.iter().any(is_kept) { Packager::Same } else { Packager::Other }
     }
 
     /// The `BANDWIDTH` of the highest variant that has this track, in bit/s. Zero if not known.

@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use quick_m3u8::HlsLine;
 use quick_m3u8::config::ParsingOptions;
+use quick_m3u8::custom_parsing::line;
 use quick_m3u8::tag::KnownTag;
-use quick_m3u8::tag::hls::{Define, Media, MediaType, Tag};
-use quick_m3u8::{HlsLine, Reader};
+use quick_m3u8::tag::hls::{Define, Media, MediaType, Method, Tag};
 use url::Url;
+
+use super::loose::strict_tag;
 
 /// No duration in a playlist is believed beyond this, in seconds.
 const MAX_DURATION_S: f64 = 60.0;
@@ -37,6 +40,8 @@ pub struct Playlist {
     pub audio: BTreeMap<String, Option<Url>>,
     /// The newest segments, or their parts where those are listed, oldest first.
     pub entries: Vec<Entry>,
+    /// The newest whole segments, whether or not their parts are listed.
+    pub segments: Vec<Entry>,
     /// The longest that a segment lasts.
     pub target: Duration,
     /// The same for a part, if it is low-latency.
@@ -49,6 +54,17 @@ pub struct Playlist {
     pub has_ended: bool,
     /// What it defines.
     pub variables: Variables,
+    /// The last line that says where media is, and could not be read.
+    pub unread: Option<UnreadLine>,
+}
+
+/// It has none of the line's values, which may be secrets.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {number} of its playlist ({what}) cannot be read, so video may be missed")]
+pub struct UnreadLine {
+    number: usize,
+    /// The name of its tag, or what else it is.
+    pub what: String,
 }
 
 /// One `EXT-X-STREAM-INF`.
@@ -79,6 +95,8 @@ pub struct Entry {
     pub duration: Duration,
     /// `EXT-X-DISCONTINUITY` comes before it.
     pub follows_break: bool,
+    /// It is encrypted whole, so nothing in it can be read.
+    pub is_encrypted: bool,
     /// The `EXT-X-MAP` that is in force.
     pub map: Option<Map>,
 }
@@ -87,21 +105,34 @@ pub struct Entry {
 pub type Map = (Url, Option<Range<u64>>);
 
 impl Playlist {
-    /// Reads what was fetched from `url`. Lines that make no sense are ignored, as players ignore them.
-    /// A media playlist may import `inherited` variables.
+    /// Reads what was fetched from `url`. A media playlist may import `inherited` variables.
     pub fn parse(text: &str, url: &Url, inherited: &Variables) -> Result<Self, NotAPlaylist> {
         let text = text.trim_start_matches('\u{feff}');
-        if !text.starts_with("#EXTM3U") {
+        if !text.trim_start().starts_with("#EXTM3U") {
             return Err(NotAPlaylist);
         }
-        let mut parser = Parser::new(url, inherited);
-        let mut reader = Reader::from_str(text, ParsingOptions::default());
-        while let Some(line) = reader.read_line().transpose() {
-            match line {
-                Ok(HlsLine::KnownTag(KnownTag::Hls(tag))) => parser.on_tag(&tag),
-                Ok(HlsLine::Uri(uri)) => parser.on_uri(uri.trim()),
-                _ => {}
-            }
+        let (mut parser, options) = (Parser::new(url, inherited), ParsingOptions::default());
+        let lines = text.lines().flat_map(|it| it.split('\r')).map(str::trim).zip(1..);
+        for (line, number) in lines.filter(|(line, _)| !line.is_empty()) {
+            let unread = match strict_tag(line) {
+                Some((name, strict)) => match line::parse(&strict, &options).map(|it| it.parsed) {
+                    Ok(HlsLine::KnownTag(KnownTag::Hls(tag))) => {
+                        parser.on_tag(&tag).is_none().then_some(name)
+                    }
+                    _ => Some(name),
+                },
+                None if line.starts_with('#') => None,
+                None => parser.on_uri(line).err(),
+            };
+            let unread = unread.map(|what| UnreadLine { number, what: what.into() });
+            // An address is often unreadable only for want of the tag before it.
+            let last = parser.playlist.unread.take();
+            parser.playlist.unread =
+                last.clone().filter(|it| it.number + 1 == number).or(unread).or(last);
+        }
+        let longest = parser.playlist.entries.iter().map(|it| it.duration).max();
+        if parser.playlist.target.is_zero() {
+            parser.playlist.target = longest.unwrap_or_default();
         }
         parser.forget_old_entries();
         Ok(parser.playlist)
@@ -115,6 +146,7 @@ struct Upcoming {
     duration: Option<Duration>,
     range: Option<Range<u64>>,
     is_gap: bool,
+    follows_break: bool,
 }
 
 struct Parser<'a> {
@@ -128,6 +160,7 @@ struct Parser<'a> {
     segment_end: u64,
     part_end: u64,
     map: Option<Map>,
+    is_encrypted: bool,
 }
 
 impl<'a> Parser<'a> {
@@ -142,10 +175,12 @@ impl<'a> Parser<'a> {
             segment_end: 0,
             part_end: 0,
             map: None,
+            is_encrypted: false,
         }
     }
 
-    fn on_tag(&mut self, tag: &Tag) {
+    /// `None` if it has an address that cannot be used.
+    fn on_tag(&mut self, tag: &Tag) -> Option<()> {
         let (playlist, upcoming) = (&mut self.playlist, &mut self.upcoming);
         match tag {
             Tag::Targetduration(tag) => playlist.target = seconds(tag.target_duration() as f64),
@@ -154,11 +189,13 @@ impl<'a> Parser<'a> {
             Tag::MediaSequence(tag) => playlist.next = (tag.media_sequence(), 0),
             Tag::Endlist(_) => playlist.has_ended = true,
             Tag::Inf(tag) => upcoming.duration = Some(seconds(tag.duration())),
-            Tag::Discontinuity(_) => self.has_break = true,
+            Tag::Discontinuity(_) => (self.has_break, upcoming.follows_break) = (true, true),
+            Tag::Key(tag) => self.is_encrypted = tag.method().known() == Some(&Method::Aes128),
             Tag::Map(tag) => {
                 let bytes = tag.byterange().map(|it| range(&mut 0, it.length, Some(it.offset)));
                 self.map =
                     self.resolve(tag.uri()).map(|url| (url, bytes.filter(|it| !it.is_empty())));
+                self.map.as_ref()?;
             }
             Tag::Gap(_) => upcoming.is_gap = true,
             Tag::Byterange(tag) => {
@@ -173,62 +210,89 @@ impl<'a> Parser<'a> {
                 let bytes =
                     tag.byterange().map(|it| range(&mut self.part_end, it.length, it.offset));
                 if !tag.gap() {
-                    self.add_entry(tag.uri(), bytes, seconds(tag.duration()));
+                    let part = self.entry(tag.uri(), bytes, seconds(tag.duration()))?;
+                    self.add_entry(Some(part));
                 }
             }
             Tag::Media(tag) if tag.media_type().known() == Some(&MediaType::Audio) => {
-                self.on_audio(tag);
+                self.on_audio(tag)?;
             }
             Tag::Define(tag) => self.define(tag),
             _ => {}
         }
+        Some(())
     }
 
-    fn on_audio(&mut self, tag: &Media) {
+    fn on_audio(&mut self, tag: &Media) -> Option<()> {
         let is_known = self.playlist.audio.contains_key(tag.group_id());
         let has_room = self.playlist.audio.len() < MAX_VARIANTS;
         if (is_known && tag.default()) || (!is_known && has_room) {
-            let url = tag.uri().and_then(|uri| self.resolve(uri));
+            let url = tag.uri().map_or(Some(None), |uri| self.resolve(uri).map(Some))?;
             self.playlist.audio.insert(tag.group_id().into(), url);
         }
+        Some(())
     }
 
-    fn on_uri(&mut self, uri: &str) {
-        let Upcoming { variant, duration, range, is_gap } = std::mem::take(&mut self.upcoming);
+    /// Says what it is, if it cannot be used.
+    fn on_uri(&mut self, uri: &str) -> Result<(), &'static str> {
+        const UNTAGGED: &str = "an address with no #EXTINF or #EXT-X-STREAM-INF";
+        const UNUSABLE: &str =
+            "an address that is not HTTP, or has an unknown variable or no bytes";
+        let Upcoming { variant, duration, range, is_gap, follows_break } =
+            std::mem::take(&mut self.upcoming);
         if let Some((bandwidth, average, audio)) = variant {
-            let url = (self.playlist.variants.len() < MAX_VARIANTS).then(|| self.resolve(uri));
-            let variant = url.flatten().map(|url| VariantStream { url, bandwidth, average, audio });
-            self.playlist.variants.extend(variant);
-        } else if let Some(duration) = duration {
-            let (sequence, parts) = self.playlist.next;
-            if parts == 0 && !is_gap {
-                self.add_entry(uri, range, duration);
+            if self.playlist.variants.len() < MAX_VARIANTS {
+                let url = self.resolve(uri).ok_or(UNUSABLE)?;
+                self.playlist.variants.push(VariantStream { url, bandwidth, average, audio });
             }
-            self.playlist.next = (sequence.saturating_add(1), 0);
+            return Ok(());
         }
+        // It may be a variant's playlist, whose tokens must not be broadcast.
+        if duration.is_none() && self.playlist.target.is_zero() {
+            return Err(UNTAGGED);
+        }
+        let (sequence, parts) = self.playlist.next;
+        let entry = self.entry(uri, range, duration.unwrap_or(self.playlist.target));
+        self.playlist.next = (sequence.saturating_add(1), 0);
+        if !is_gap {
+            let segment = Entry { part: 0, follows_break, ..entry.ok_or(UNUSABLE)? };
+            self.playlist.segments.push(segment.clone());
+            self.add_entry((parts == 0).then_some(segment));
+        }
+        duration.map(drop).ok_or(UNTAGGED)
     }
 
-    fn add_entry(&mut self, uri: &str, range: Option<Range<u64>>, duration: Duration) {
+    fn entry(&self, uri: &str, range: Option<Range<u64>>, duration: Duration) -> Option<Entry> {
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
-        let Some(url) = self.resolve(uri).filter(|_| !is_empty) else { return };
-        let (sequence, follows_break) = (self.playlist.next.0, std::mem::take(&mut self.has_break));
-        self.playlist.entries.push(Entry {
+        let (url, (sequence, part)) =
+            (self.resolve(uri).filter(|_| !is_empty)?, self.playlist.next);
+        let (is_encrypted, map) = (self.is_encrypted, self.map.clone());
+        Some(Entry {
             sequence,
-            part: self.playlist.next.1,
+            part,
             url,
             range,
             duration,
-            follows_break,
-            map: self.map.clone(),
-        });
-        if self.playlist.entries.len() >= 2 * KEPT_ENTRIES {
+            follows_break: false,
+            is_encrypted,
+            map,
+        })
+    }
+
+    fn add_entry(&mut self, entry: Option<Entry>) {
+        if let Some(entry) = entry {
+            let follows_break = std::mem::take(&mut self.has_break);
+            self.playlist.entries.push(Entry { follows_break, ..entry });
+        }
+        if self.playlist.entries.len().max(self.playlist.segments.len()) >= 2 * KEPT_ENTRIES {
             self.forget_old_entries();
         }
     }
 
     fn forget_old_entries(&mut self) {
-        let entries = &mut self.playlist.entries;
-        entries.drain(..entries.len().saturating_sub(KEPT_ENTRIES));
+        for entries in [&mut self.playlist.entries, &mut self.playlist.segments] {
+            entries.drain(..entries.len().saturating_sub(KEPT_ENTRIES));
+        }
     }
 
     fn define(&mut self, tag: &Define) {

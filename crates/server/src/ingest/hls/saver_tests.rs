@@ -1,163 +1,334 @@
-//! What is saved of a track whose server refuses some of its segments.
+//! What is saved of a track through faults, and in which order an export reads it. Time is virtual.
 
+#![allow(clippy::single_range_in_vec_init, reason = "each is a list of spans of time")]
+
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use swarmcast_media::objects::{Label, LabelKind};
-use tempfile::TempDir;
+use swarmcast_media::objects::{Label, Listings, Object};
+use swarmcast_media::ts::samples::{VIDEO_PID, pes};
+use swarmcast_proto::TimeDelta;
 
-use super::backlog::Listing;
-use super::download::Downloader;
-use super::tests::{Files, serve};
+use super::download::digest_of;
+use super::playlist::Entry;
+use super::wants::Wants;
 use super::*;
-use crate::log::input::{InputFinding, replay_input};
-use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, LogError};
-use crate::samples::key;
 
-/// The fields are dropped in this order.
-struct Run {
-    saver: Saver,
-    tap: Arc<HlsTap>,
-    _log: Log,
+/// A segment of 2 s: which film it is of, and which of that film's it is. That gives its timestamps.
+type Clip = (char, u64);
+
+fn film(name: char, clips: Range<u64>) -> Vec<Clip> {
+    clips.map(|it| (name, it)).collect()
 }
 
+fn bytes_of((name, nth): Clip) -> Vec<u8> {
+    let times = (50 * nth..50 * (nth + 1)).map(|it| 3_600 * it);
+    times.flat_map(|it| pes(VIDEO_PID, true, Some((it, it)), &[name as u8])).collect()
+}
+
+/// From the second `from`, it lists one of its `clips` every 2 s, named by its number.
+#[derive(Clone, Debug)]
+struct Packager {
+    from: u64,
+    first_number: u64,
+    clips: Vec<Clip>,
+    /// How many more it has made than that explains.
+    ahead: u64,
+}
+
+fn packager(from: u64, clips: Vec<Clip>) -> Packager {
+    Packager { from, first_number: 0, clips, ahead: 0 }
+}
+
+/// Each fault lasts for some seconds.
+#[derive(Clone, Debug, Default)]
 struct Site {
-    host: String,
-    files: Files,
-    data: TempDir,
+    packagers: Vec<Packager>,
+    /// How many segments its playlist has, if not all.
+    window: Option<usize>,
+    has_parts: bool,
+    refuses_all: Vec<Range<u64>>,
+    refuses_media: Vec<Range<u64>>,
+    /// It gives only the first half of each.
+    cuts_media: Vec<Range<u64>>,
+    /// With the second that the copy is of.
+    stale: Vec<(Range<u64>, u64)>,
+    origin_down: Vec<Range<u64>>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+struct Export {
+    clips: Vec<Clip>,
+    others: Vec<Clip>,
+    holes: usize,
+    other_jumps: usize,
+}
+
+fn is_in(spans: &[Range<u64>], ms: u64) -> bool {
+    spans.iter().any(|it| it.contains(&(ms / 1_000)))
 }
 
 impl Site {
-    fn new() -> Self {
-        let (host, files) = serve();
-        Self { host, files, data: tempfile::tempdir().unwrap() }
+    fn of(packagers: Vec<Packager>) -> Self {
+        Self { packagers, ..Self::default() }
     }
 
-    fn url(&self) -> Url {
-        format!("{}/live.m3u8", self.host).parse().unwrap()
+    /// With how many halves of segments it has made.
+    fn packager_at(&self, ms: u64) -> (&Packager, usize) {
+        let it = self.packagers.iter().rfind(|it| 1_000 * it.from <= ms).unwrap();
+        (it, ((ms / 1_000 - it.from + 2 + 2 * it.ahead) as usize).min(2 * it.clips.len()))
     }
 
-    fn upstream(&self) -> Upstream {
-        Upstream::new(ScopedResolver::new(&self.url()), Egress::new(None))
-    }
-
-    fn start(&self) -> Run {
-        let folder = DataFolder::lock(self.data.path()).unwrap();
-        let mut log = Log::open(folder, &key().stream(), DEFAULT_RETENTION_BYTES).unwrap();
-        let tap = Arc::new(HlsTap::new(log.save_input()));
-        Run { saver: self.saver(&tap, Packager::Same), tap, _log: log }
-    }
-
-    fn saver(&self, tap: &Arc<HlsTap>, packager: Packager) -> Saver {
-        Saver::start(&Plan::new(Playlist::default(), self.url()), packager, 0, self.upstream(), tap)
-    }
-
-    fn put(&self, rendition: &str, numbers: Range<u64>) {
-        for path in numbers.map(|it| format!("/{rendition}-{it}.ts")) {
-            self.files.lock().insert(path.clone(), ("200 OK".into(), path.into()));
-        }
-    }
-
-    /// Does what a track does when the playlist's newest segment is `last`.
-    fn list(&self, run: &Run, rendition: &str, last: u64) {
-        let lines = (0..=last).map(|it| format!("#EXTINF:0.1,\n{rendition}-{it}.ts\n"));
-        let text = String::from_iter(["#EXTM3U\n".into()].into_iter().chain(lines));
-        let entries = Playlist::parse(&text, &self.url(), &Variables::new()).unwrap().entries;
-        let (newest, mut downloader) = (entries.last().unwrap(), Downloader::new(self.upstream()));
-        let bytes = downloader.bytes_of(newest, 1_000).ok();
-        let object = bytes.map(|it| downloader.object_of(String::new(), newest, it));
-        let keys = Cursor::new(&self.url()).keys(&entries);
-        let date = Duration::from_millis(1_000_000 + 100 * last);
-        run.saver.save(Listing::new(&keys, &entries, false, date).followed_by(last + 1), object);
-    }
-
-    fn labels(&self) -> Vec<Label> {
-        let mut labels = Vec::new();
-        let visit = |finding| {
-            if let InputFinding::Intact(record) = finding {
-                labels.extend(record.label());
+    fn playlist(&self, ms: u64) -> Option<String> {
+        let copy = self.stale.iter().find(|it| it.0.contains(&(ms / 1_000)));
+        let (packager, halves) = self.packager_at(copy.map_or(ms, |it| 1_000 * it.1));
+        let first = (halves / 2).saturating_sub(self.window.unwrap_or(usize::MAX));
+        let number = |nth: usize| packager.first_number + nth as u64;
+        let mut text =
+            format!("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n", number(first));
+        for (nth, half) in (2 * first..halves).map(|it| (it / 2, it % 2)) {
+            let (name, place) = packager.clips[nth];
+            if half == 0
+                && nth > 0
+                && Some(packager.clips[nth - 1]) != place.checked_sub(1).map(|it| (name, it))
+            {
+                text += "#EXT-X-DISCONTINUITY\n";
             }
-            Ok::<_, LogError>(())
+            if self.has_parts && nth + 2 >= halves / 2 {
+                text += &format!("#EXT-X-PART:DURATION=1,URI=\"{}-{half}\"\n", number(nth));
+            }
+            text += &format!("#EXTINF:2,\n{}\n", number(nth)).repeat(half);
+        }
+        (!is_in(&self.refuses_all, ms)).then_some(text)
+    }
+
+    fn media(&self, entry: &Entry, ms: u64) -> Result<Object, FetchError> {
+        let (packager, halves) = self.packager_at(ms);
+        let nth = entry.sequence.wrapping_sub(packager.first_number) as usize;
+        let clip = packager.clips[..halves.div_ceil(2)].get(nth);
+        let is_refused = is_in(&self.refuses_all, ms) || is_in(&self.refuses_media, ms);
+        let mut bytes = bytes_of(*clip.filter(|_| !is_refused).ok_or(FetchError::Timeout)?);
+        if let Some(nth) = entry.part.checked_sub(1) {
+            bytes = bytes.chunks(bytes.len() / 2).nth(nth as usize).unwrap().into();
+        }
+        if is_in(&self.cuts_media, ms) {
+            bytes.truncate(bytes.len() / 376 * 188);
+        }
+        let (name, digest, duration) = (String::new(), digest_of(&bytes), entry.duration);
+        Ok(Object { name, digest, duration, bytes, init: None })
+    }
+
+    /// Does what a track and its saver do. Returns what they save, and how many downloads that takes.
+    fn follow(&self, seconds: u64) -> (Vec<(Label, Vec<u8>)>, usize) {
+        let url: Url = "https://cdn.example/live.m3u8".parse().unwrap();
+        let (mut saved, mut downloads, mut origin) = (Vec::new(), 0, None);
+        for ms in (100..1_000 * seconds).step_by(250) {
+            if is_in(&self.origin_down, ms) {
+                origin = None;
+                continue;
+            }
+            let now = Instant::ZERO + TimeDelta::millis(ms as i64);
+            let wall = Duration::from_millis(1_000_000 + ms);
+            let (cursor, wants) =
+                origin.get_or_insert_with(|| (Cursor::new(&url), Wants::new(wall, now)));
+            let mut fetch = |wants: &mut Wants, entry: &Entry| {
+                let answer = self.media(entry, ms);
+                downloads += usize::from(answer.is_ok());
+                let saving = wants.take(now, entry, answer.as_ref());
+                saved.extend(
+                    saving.map(|it| (it.label, it.object.map_or(vec![], |it| it.bytes.clone()))),
+                );
+            };
+            match self.playlist(ms) {
+                Some(text) => {
+                    let playlist = Playlist::parse(&text, &url, &Variables::new()).unwrap();
+                    let news = cursor.advance(now, &playlist);
+                    wants.list(now, &playlist, &news);
+                    news.entries.iter().for_each(|(_, entry)| fetch(wants, entry));
+                    wants.release(now);
+                }
+                None => wants.note_break(),
+            }
+            for _ in 0..2 {
+                wants.next(now).into_iter().for_each(|(_, entry)| fetch(wants, &entry));
+            }
+        }
+        (saved, downloads)
+    }
+
+    fn export(&self, seconds: u64) -> Export {
+        self.read(&self.follow(seconds).0)
+    }
+
+    /// A clip of which only some came has a capital for its name.
+    fn read(&self, saved: &[(Label, Vec<u8>)]) -> Export {
+        let mut listings = Listings::default();
+        saved.iter().for_each(|(label, bytes)| listings.push(&label.write(&[], bytes), true));
+        let timeline = listings.finish();
+        let all = self.packagers.iter().flat_map(|it| &it.clips);
+        let clips = Vec::from_iter(all.map(|&it| (it, bytes_of(it))));
+        let bytes = BTreeMap::from_iter(saved.iter().filter(|it| !it.1.is_empty()).cloned());
+        let clips_of = |labels: Vec<Label>| {
+            let is_next_part = |it: &Label, next: &Label| {
+                it.sequence == next.sequence && it.part < next.part && it.part > 0
+            };
+            Vec::from_iter(labels.chunk_by(is_next_part).map(|parts| {
+                let got = Vec::from_iter(parts.iter().flat_map(|it| bytes[it].clone()));
+                let has_start =
+                    |it: &&(Clip, Vec<u8>)| it.1.chunks(188).any(|it| it == &got[..188]);
+                let ((name, nth), whole) = clips.iter().find(has_start).unwrap();
+                (if *whole == got { *name } else { name.to_ascii_uppercase() }, *nth)
+            }))
         };
-        replay_input(self.data.path(), visit).unwrap();
-        labels
+        let holes = timeline.jumps.iter().filter(|it| it.is_hole).count();
+        Export {
+            clips: clips_of(timeline.labels()),
+            others: clips_of(timeline.others().map(|it| it.labels()).unwrap_or_default()),
+            holes,
+            other_jumps: timeline.jumps.len() - holes,
+        }
     }
+}
 
-    /// Waits for the segment `last` to be saved as this `kind`, and returns all that have been.
-    fn saved_until(&self, kind: LabelKind, last: u64) -> Vec<u64> {
-        let began = clock::now();
-        loop {
-            let labels = self.labels().into_iter().filter(|it| it.kind == kind);
-            let numbers = Vec::from_iter(labels.map(|it| it.sequence));
-            if numbers.contains(&last) {
-                return numbers;
-            }
-            assert!(seconds_since(began) < 60.0, "it never happened: {numbers:?}");
-            thread::sleep(TICK);
+fn whole(clips: Vec<Clip>) -> Export {
+    Export { clips, ..Export::default() }
+}
+
+#[test]
+fn each_segment_is_fetched_and_saved_once_and_a_short_outage_costs_one_more_download() {
+    let site = Site::of(vec![packager(0, film('m', 0..30))]);
+    assert_eq!(site.follow(60).1, 30);
+    let (saved, downloads) = Site { refuses_all: vec![40..45], ..site }.follow(60);
+    assert_eq!((saved.iter().filter(|it| !it.1.is_empty()).count(), downloads), (30, 31));
+}
+
+#[test]
+fn a_segment_that_is_its_parts_is_not_saved_again() {
+    let site = Site { has_parts: true, ..Site::of(vec![packager(0, film('m', 0..10))]) };
+    let bytes: usize = site.follow(20).0.iter().map(|it| it.1.len()).sum();
+    assert!(bytes <= 21 * bytes_of(('m', 0)).len() / 2, "only the first may come twice");
+    assert_eq!(site.export(20), whole(film('m', 0..10)));
+}
+
+#[test]
+fn an_advertisement_or_a_slate_that_comes_again_is_kept_each_time_through_a_restart() {
+    let (advert, slate) = (film('a', 0..2), vec![('s', 0); 5]);
+    let clips = [film('m', 0..3), advert.clone(), film('m', 3..5), advert, slate, film('m', 5..8)];
+    for down in 1..30 {
+        let site = Site::of(vec![packager(0, clips.concat())]);
+        let export = Site { origin_down: vec![down..down + 5], ..site }.export(40);
+        assert_eq!((export.clips, export.others, export.holes), (clips.concat(), vec![], 0));
+    }
+}
+
+#[test]
+fn a_packager_that_starts_again_with_the_same_names_and_timestamps_goes_on_in_the_same_file() {
+    let slate = film('s', 0..3);
+    for (old, new) in [
+        (film('m', 0..5), film('n', 0..12)),
+        (film('m', 0..1), film('n', 0..12)),
+        (film('m', 0..5), film('m', 0..12)),
+        ([slate.clone(), film('m', 3..5)].concat(), [slate, film('n', 3..12)].concat()),
+    ] {
+        let restart = 2 * old.len() as u64 + 3;
+        let site = Site::of(vec![packager(0, old.clone()), packager(restart, new.clone())]);
+        let unseen = vec![restart - 2..restart + 14];
+        let mut sites = vec![site.clone()];
+        // The very same film that is never seen to grow cannot be told from a pause.
+        if !new.starts_with(&old) {
+            sites.push(Site { refuses_all: unseen.clone(), ..site.clone() });
+            sites.push(Site { origin_down: unseen, ..site });
+        }
+        for export in sites.iter().map(|it| it.export(45)) {
+            assert_eq!((export.clips, export.others), ([&old[..], &new].concat(), vec![]));
+            assert_eq!(export.holes + export.other_jumps, 1);
         }
     }
 }
 
 #[test]
-fn a_segment_that_is_still_refused_when_later_ones_are_served_is_tried_again() {
-    let site = Site::new();
-    let run = site.start();
-    site.put("a", 0..1);
-    site.put("a", 2..4);
-    site.list(&run, "a", 0);
-    site.list(&run, "a", 3);
-    site.saved_until(LabelKind::Early, 2);
-    site.put("a", 1..2);
-    assert_eq!(site.saved_until(LabelKind::Fetched, 3), [0, 1, 2, 3]);
-}
-
-#[test]
-fn the_first_and_the_last_segments_of_a_playlist_are_tried_again() {
-    let site = Site::new();
-    let run = site.start();
-    (0..3).for_each(|last| site.list(&run, "a", last));
-    site.put("a", 0..3);
-    assert_eq!(site.saved_until(LabelKind::Fetched, 2), [0, 1, 2]);
-}
-
-#[test]
-fn a_run_takes_up_the_last_ones_backlog_and_begins_with_it_though_its_first_fetch_fails() {
-    let site = Site::new();
-    let run = site.start();
-    let date = Duration::from_secs(1_000);
-    for (kind, sequence) in [(LabelKind::Fetched, 0), (LabelKind::Early, 2)] {
-        run.tap.save(0, &Label { kind, sequence, date, ..Label::default() }, &[], &[1]);
+fn another_packagers_segments_of_the_same_moments_are_kept_apart_unless_they_are_equal() {
+    for (name, others) in [('m', vec![]), ('o', film('o', 0..8))] {
+        for first_number in [0, 1, 1_000].into_iter().skip(usize::from(name == 'm')) {
+            let second = Packager { first_number, ahead: 10, ..packager(20, film(name, 0..15)) };
+            let site = Site::of(vec![packager(0, film('m', 0..15)), second]);
+            let export = Site { refuses_all: vec![15..21], ..site }.export(35);
+            let clips = [film('m', 0..8), film(name, 8..15)].concat();
+            assert_eq!(export, Export { clips, others: others.clone(), ..Export::default() });
+        }
     }
-    drop(run);
-    let run = site.start();
-    site.list(&run, "a", 4);
-    assert_eq!(site.saved_until(LabelKind::Missing, 4)[..4], [1, 2, 3, 4]);
-    site.put("a", 0..6);
-    site.list(&run, "a", 5);
-    assert_eq!(site.saved_until(LabelKind::Fetched, 5), [0, 1, 2, 3, 4, 5]);
 }
 
 #[test]
-fn a_new_ladder_does_not_save_again_what_was_saved_of_another_rendition() {
-    let site = Site::new();
-    let mut run = site.start();
-    site.put("high", 0..6);
-    site.put("low", 0..7);
-    site.list(&run, "high", 5);
-    site.saved_until(LabelKind::Fetched, 5);
-    run.saver = site.saver(&run.tap, Packager::Same);
-    (4..7).for_each(|last| site.list(&run, "low", last));
-    assert_eq!(site.saved_until(LabelKind::Fetched, 6), [5, 6]);
+fn what_has_left_the_playlist_or_never_comes_is_named() {
+    let site = Site { window: Some(3), ..Site::of(vec![packager(0, film('m', 0..15))]) };
+    let gone = Site { refuses_all: vec![9..21], ..site.clone() }.export(30);
+    let clips = [film('m', 0..5), film('m', 8..15)].concat();
+    assert_eq!(gone, Export { holes: 1, ..whole(clips) });
+    let ends = Site { refuses_media: vec![0..7, 27..30], ..site }.export(30);
+    assert_eq!(ends, Export { holes: 2, ..whole(film('m', 1..14)) });
 }
 
 #[test]
-fn nothing_is_passed_over_of_a_packager_that_may_be_numbered_behind() {
-    let site = Site::new();
-    let mut run = site.start();
-    site.put("a", 0..6);
-    site.put("b", 0..7);
-    site.list(&run, "a", 5);
-    site.saved_until(LabelKind::Fetched, 5);
-    run.saver = site.saver(&run.tap, Packager::Other);
-    (4..7).for_each(|last| site.list(&run, "b", last));
-    assert_eq!(site.saved_until(LabelKind::Fetched, 6), [5, 4, 5, 6]);
+fn a_folder_of_release_0_6_is_read_in_order_though_its_packager_started_again() {
+    let site = Site::of(vec![packager(0, film('m', 0..8))]);
+    let entry = |&(nth, has_bytes): &(u64, bool)| {
+        let bytes = if has_bytes { bytes_of(('m', nth)) } else { vec![] };
+        let digest = if has_bytes { nth + 2 } else { 0 };
+        let (sequence, date) = (nth % 5, Duration::from_secs(2 * nth));
+        (Label { sequence, date, digest, ends_segment: true, ..Label::default() }, bytes)
+    };
+    // It noted a backlog, saved what came meanwhile, and saved that again in its turn.
+    let before = [(0, true), (1, false), (2, false), (3, true), (1, true), (4, true)];
+    let after = [(5, true), (2, true), (3, true), (4, true), (5, true), (6, true), (7, true)];
+    let saved = Vec::from_iter(before.iter().chain(&after).map(entry));
+    assert_eq!(site.read(&saved), whole(film('m', 0..8)));
+}
+
+#[test]
+fn under_random_faults_nothing_is_lost_in_silence_and_hardly_any_export_repeats_or_disorders() {
+    let mut wrong = Vec::new();
+    for seed in 0..300_u64 {
+        let mut draws = blake3::Hasher::new().update(&seed.to_be_bytes()).finalize_xof();
+        let mut draw = |below: u64| {
+            let mut bytes = [0; 8];
+            draws.fill(&mut bytes);
+            u64::from_be_bytes(bytes) % below
+        };
+        let at = 3 + draw(20);
+        let clips = [film('m', 100..100 + at), film('a', 0..2), film('m', 100 + at..136)].concat();
+        let mut site = Site::of(vec![packager(0, clips.clone())]);
+        (site.window, site.has_parts) = ([None, Some(3), Some(6)][draw(3) as usize], draw(2) == 0);
+        for _ in 0..4 {
+            let from = 2 + draw(45);
+            let seconds = from..from + 1 + draw(12);
+            match draw(5) {
+                0 => site.refuses_all.push(seconds),
+                1 => site.refuses_media.push(seconds),
+                2 => site.cuts_media.push(seconds),
+                3 => site.stale.push((seconds, draw(from))),
+                _ => site.origin_down.push(seconds),
+            }
+        }
+        let export = site.export(140);
+        let came_whole = Vec::from_iter(export.clips.iter().filter(|it| it.0.is_lowercase()));
+        let mut rest = clips.iter();
+        // One that only ever came cut short has no equal bytes, so it may be kept beside a later copy.
+        let is_in_order = came_whole.len() < export.clips.len()
+            || came_whole.iter().all(|clip| rest.any(|it| it == *clip));
+        let lacks_any = clips.iter().any(|it| !came_whole.contains(&it));
+        let has_cut_copy = came_whole.len() < export.clips.len();
+        assert!(!lacks_any || export.holes > 0, "seed {seed}: {site:?} gives {export:?}");
+        assert!(
+            site.window.is_some() || export.clips == clips,
+            "seed {seed}: {site:?} gives {export:?}"
+        );
+        if !is_in_order || (export.holes > 0 && !lacks_any && !has_cut_copy) {
+            site.packagers.clear();
+            let clips =
+                String::from_iter(export.clips.iter().map(|it| format!("{}{} ", it.0, it.1)));
+            wrong.push(format!("seed {seed}: {site:?} gives {clips} and {} holes", export.holes));
+        }
+    }
+    assert!(wrong.len() <= 3, "{wrong:#?}");
 }

@@ -199,6 +199,62 @@ fn variables_are_filled_in() {
 }
 
 #[test]
+fn a_loose_playlist_is_read_as_the_strict_one_is() {
+    let strict = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:7\n\
+        #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",NAME=\"en, UK\",URI=\"en.m3u8?k=v\"\n\
+        #EXT-X-STREAM-INF:CODECS=\"avc1,mp4a\",BANDWIDTH=400000,AUDIO=\"a\"\nv.m3u8\n\
+        #EXT-X-MAP:URI=\"0.mp4\",BYTERANGE=\"9@0\"\n#EXT-X-DISCONTINUITY\n\
+        #EXTINF:2,\n#EXT-X-BYTERANGE:5@9\n0.mp4\n#EXT-X-ENDLIST\n";
+    let read = |text: &str| Playlist::parse(text, &ROOT.parse().unwrap(), &Variables::new());
+    let expected = read(strict).unwrap();
+    assert_eq!((expected.entries.len(), expected.variants.len(), &expected.unread), (1, 1, &None));
+    for (from, to) in [
+        (",", " , "),
+        (":", ": "),
+        ("\n", " \t\n"),
+        ("\n", "\r\n"),
+        ("\n", "\r"),
+        ("\n", "\n\n  "),
+        ("\"\n", "\",\n"),
+        ("#EXTM3U", "\u{feff}\n#EXTM3U"),
+        ("400000", "399999.5"),
+        ("N:2", "N:2.0"),
+        ("#EXT-X-TARGETDURATION:2\n", ""),
+        ("INF:2,", "INF:2"),
+        ("INF:2,", "INF:2.000 tvg-id=\"1\",The match"),
+        ("NAME=\"en, UK\",", ""),
+        ("\"en.m3u8?k=v\"", "en.m3u8?k=v"),
+        ("=AUDIO", "=\"AUDIO\""),
+        ("CODECS", "RESOLUTION=,FRAME-RATE=n/a,CODECS"),
+        ("9@0", "9"),
+        ("#EXTINF", "#EXT-X-PROGRAM-DATE-TIME:today\n#EXTINF"),
+    ] {
+        let loose = read(&strict.replace(from, to)).unwrap();
+        assert_eq!(format!("{loose:?}"), format!("{expected:?}"), "{to:?}");
+    }
+}
+
+#[test]
+fn a_line_that_cannot_be_read_is_named_without_its_values() {
+    for (text, entries, named) in [
+        (
+            "#EXT-X-STREAM-INF:BANDWIDTH=secret\nv.m3u8",
+            0,
+            "line 2 of its playlist (#EXT-X-STREAM-INF)",
+        ),
+        ("#EXT-X-TARGETDURATION:2\n#EXTINF:secret,\n0.ts", 1, "line 3 of its playlist (#EXTINF)"),
+        ("#EXT-X-TARGETDURATION:2\nsecret.ts", 1, "no #EXTINF"),
+        ("#EXTINF:2,\nftp://secret/0.ts", 0, "not HTTP"),
+        ("#EXT-X-MAP:URI=\"{$secret}\"", 0, "(#EXT-X-MAP)"),
+    ] {
+        let playlist = parse(text);
+        let said = playlist.unread.unwrap().to_string();
+        assert!(said.contains(named) && !said.contains("secret"), "{said}");
+        assert_eq!(playlist.entries.len(), entries, "{text}");
+    }
+}
+
+#[test]
 fn renditions_are_the_variants_from_the_highest_with_their_default_audio() {
     let text = r#"#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="fr",URI="fr.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",DEFAULT=YES,URI="en.m3u8"
@@ -217,8 +273,8 @@ https://backup.example/high.m3u8"#;
     assert_eq!(plan.mean_rates, [None, Some(swarmcast_proto::Rate::kbps(400))]);
 }
 
-/// What a server has at each path: a status line with any headers, and a body.
-pub(super) type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
+/// What a server has at each path, which any cookies must follow: a status line with any headers, and a body.
+type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
 
 /// An origin's input, following a server that a test can change.
 struct Rig {
@@ -234,7 +290,9 @@ fn answer(mut stream: &TcpStream, files: &Files) -> Option<()> {
     let lines = BufReader::new(stream).lines().map_while(Result::ok);
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     let target = head.first()?.split(' ').nth(1)?;
-    let file = files.lock().get(target).cloned();
+    let cookie = head.iter().find_map(|it| it.strip_prefix("cookie: "));
+    let file =
+        files.lock().get(&cookie.map_or(target.into(), |it| format!("{target} {it}"))).cloned();
     let (status, body) = file.unwrap_or(("404 Not Found".into(), Vec::new()));
     if status == "hang" {
         thread::sleep(Duration::from_secs(60));
@@ -244,7 +302,7 @@ fn answer(mut stream: &TcpStream, files: &Files) -> Option<()> {
 }
 
 /// Starts a server, and returns its address.
-pub(super) fn serve() -> (String, Files) {
+fn serve() -> (String, Files) {
     let (files, server) = (Files::default(), TcpListener::bind("127.0.0.1:0").unwrap());
     let host = format!("http://{}", server.local_addr().unwrap());
     let served = files.clone();
@@ -336,6 +394,18 @@ fn an_upstream_that_is_missing_down_or_renamed_is_reported_and_then_followed() {
 }
 
 #[test]
+fn a_cookie_that_a_redirection_sets_is_returned_and_an_unreadable_line_is_reported() {
+    let mut rig = Rig::start(None);
+    let playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXTINF:one,\n0.ts\n";
+    rig.put("/live/a.m3u8 pass=1", "200 OK", playlist);
+    rig.put("/live/0.ts pass=1", "200 OK", "video");
+    let redirection = "302 Found\r\nSet-Cookie: pass=1; Path=/live\r\nLocation: /live/a.m3u8";
+    rig.put("/in.m3u8?token=secret", redirection, "");
+    rig.expect_notice("line 3 of its playlist (#EXTINF) cannot be read");
+    rig.until(|rig| whole_objects(&rig.stream).iter().any(|it| it.1 == b"video"));
+}
+
+#[test]
 fn an_upstream_that_is_stale_or_slow_is_reported_and_then_followed() {
     let mut rig = Rig::start(None);
     rig.put_master("a");
@@ -419,7 +489,7 @@ fn what_is_sent_to_the_upstream_counts_against_the_cap() {
     let query = "x".repeat(QUERY_BYTES);
     let url = format!("http://{}/?{query}", server.local_addr().unwrap()).parse().unwrap();
     thread::spawn(move || answer(&server.accept().unwrap().0, &Files::default()));
-    let upstream = super::Upstream::new(super::ScopedResolver::new(&url), egress.clone());
+    let upstream = Upstream::new(ScopedResolver::new(&url), Cookies::default(), egress.clone());
     let fetched = upstream.media(&url, None, 1, Duration::from_secs(60));
     assert!(matches!(fetched, Err(super::FetchError::Status(_))), "{fetched:?}");
     assert!((QUERY_BYTES..QUERY_BYTES + 4_000).contains(&(egress.sent() as usize)));

@@ -1,19 +1,19 @@
 //! The thread that follows one media playlist.
 
+use std::collections::BTreeSet;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_media::objects::Object;
+use swarmcast_media::objects::{Object, Reading};
 use swarmcast_proto::Instant;
 use url::Url;
 
 use super::allowance::Allowance;
-use super::backlog::Listing;
 use super::cursor::{Cursor, without_secrets};
-use super::download::Downloader;
+use super::download::{Downloader, is_doubtful};
 use super::plan::Plan;
-use super::playlist::{Entry, Playlist, Variables};
+use super::playlist::{Entry, Playlist, UnreadLine, Variables};
 use super::saver::Saver;
 use super::timing::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLS_PER_ENTRY};
 use super::upstream::{FetchError, Upstream};
@@ -36,6 +36,8 @@ pub enum Problem {
     Slow,
     #[error("its playlist has stopped growing; check the packager, and how long caches keep it")]
     Stale,
+    #[error("it brings nothing new, and {0}")]
+    Unread(UnreadLine),
     #[error("its playlist has ended, so it is not live")]
     Ended,
     #[error("its media's addresses are too long to carry")]
@@ -45,6 +47,8 @@ pub enum Problem {
          check the variant's BANDWIDTH, and the advertisements"
     )]
     Oversized,
+    #[error("a segment came empty, cut short or unreadable, so players take it from the CDN")]
+    Spoilt,
 }
 
 /// What a track's thread reports.
@@ -52,6 +56,8 @@ pub enum Event {
     Object(Object),
     /// The playlist did not follow on from the last.
     Jumped,
+    /// The playlist has an unreadable line, of a kind that it has not had before.
+    Unread(UnreadLine),
     /// After each look at the playlist: what is wrong, if anything.
     Health(Option<Problem>),
 }
@@ -69,6 +75,10 @@ pub struct Track {
     grew: Instant,
     /// Whether the last entry was slow or failed. It stands until the next has been tried.
     media_problem: Option<Problem>,
+    /// The last whole segment seemed to be all there.
+    was_sound: bool,
+    /// The kinds of unreadable line that have been reported.
+    unread: BTreeSet<String>,
     downloader: Downloader,
     saver: Option<Saver>,
 }
@@ -96,6 +106,8 @@ impl Track {
             last: None,
             grew: clock::now(),
             media_problem: None,
+            was_sound: false,
+            unread: BTreeSet::new(),
             saver,
         };
         thread::spawn(move || {
@@ -123,10 +135,17 @@ impl Track {
         self.last = None;
         let playlist = match self.upstream.playlist(&url, &self.variables, timeout) {
             Ok((playlist, _)) => playlist,
-            Err(error) => return (Some(Problem::Playlist(error)), MAX_POLL_INTERVAL),
+            Err(error) => {
+                self.saver.iter().for_each(Saver::note_break);
+                return (Some(Problem::Playlist(error)), MAX_POLL_INTERVAL);
+            }
         };
+        if let Some(line) = playlist.unread.clone().filter(|it| self.unread.insert(it.what.clone()))
+        {
+            self.send(Event::Unread(line));
+        }
         let news = self.cursor.advance(clock::now(), &playlist);
-        let first_new = playlist.entries.len() - news.entries.len();
+        self.saver.iter().for_each(|it| it.list(&playlist, &news));
         // A break among those that were passed over may have changed the initialisation section.
         if news.has_jumped || news.has_skipped {
             self.downloader = Downloader::new(self.upstream.clone());
@@ -135,31 +154,17 @@ impl Track {
             self.send(Event::Jumped);
         }
         let has_grown = !news.entries.is_empty();
-        let keys = if has_grown { self.cursor.keys(&playlist.entries) } else { Vec::new() };
-        let mut date =
-            clock::wall().saturating_sub(news.entries.iter().map(|it| it.1.duration).sum());
-        for ((name, entry), nth) in news.entries.into_iter().zip(first_new..) {
-            let fetched = self.fetch(without_secrets(name), &entry, playlist.target);
-            date += entry.duration;
-            if let Some(saver) = &self.saver {
-                let has_parts = playlist.part_target.is_some();
-                let listing = Listing::new(&keys, &playlist.entries[..=nth], has_parts, date);
-                let next = playlist.entries.get(nth + 1).map_or(playlist.next.0, |it| it.sequence);
-                saver.save(
-                    listing.followed_by(next),
-                    fetched.as_ref().ok().map(|(object, _)| object.clone()),
-                );
-            }
-            self.media_problem = fetched.map_or_else(Some, |(object, problem)| {
-                self.send(Event::Object(object));
-                problem
-            });
+        for (name, entry) in news.entries {
+            self.media_problem = self.carry(without_secrets(name), &entry, playlist.target).err();
             self.grew = clock::now();
         }
+        self.saver.iter().for_each(Saver::release);
         let is_stale = seconds_since(self.grew) > STALE_TARGETS * playlist.target.as_secs_f64();
         let problem = match playlist.has_ended {
             true => Some(Problem::Ended),
-            false if is_stale => Some(Problem::Stale),
+            false if is_stale => {
+                Some(playlist.unread.clone().map_or(Problem::Stale, Problem::Unread))
+            }
             false => self.media_problem.clone(),
         };
         let interval = playlist.part_target.unwrap_or(playlist.target) / POLLS_PER_ENTRY;
@@ -185,25 +190,29 @@ impl Track {
         (url, PLAYLIST_TIMEOUT + last.part_target.unwrap_or(last.target))
     }
 
-    /// Returns the entry, and what was amiss with fetching it.
-    fn fetch(
-        &mut self,
-        name: String,
-        entry: &Entry,
-        target: Duration,
-    ) -> Result<(Object, Option<Problem>), Problem> {
+    /// Fetches an entry, saves it and sends it. Returns what was amiss, even if it was sent.
+    fn carry(&mut self, name: String, entry: &Entry, target: Duration) -> Result<(), Problem> {
         if name.len() > Object::MAX_NAME_BYTES {
             return Err(Problem::LongName);
         }
-        let (began, duration) = (clock::now(), entry.duration);
-        let limit = self.allowance.available(began, target);
-        let bytes = self.downloader.bytes_of(entry, limit).map_err(|error| match error {
+        let began = clock::now();
+        let bytes = self.downloader.bytes_of(entry, self.allowance.available(began, target));
+        let is_slow = seconds_since(began) > entry.duration.as_secs_f64();
+        let answer = bytes.map(|it| self.downloader.object_of(name, entry, it));
+        self.saver.iter().for_each(|it| it.save(entry, answer.as_ref()));
+        let object = answer.map_err(|error| match error {
             FetchError::TooLarge => Problem::Oversized,
             other => Problem::Media(other),
         })?;
-        self.allowance.spend(bytes.len());
-        let is_slow = seconds_since(began) > duration.as_secs_f64();
-        Ok((self.downloader.object_of(name, entry, bytes), is_slow.then_some(Problem::Slow)))
+        self.allowance.spend(object.bytes.len());
+        // If they all seem so, it is their playlist that is loose, or we that cannot read them.
+        let reading = || Reading::of(object.init_bytes(), &object.bytes);
+        let is_sound = entry.part > 0 || !is_doubtful(entry, &object.bytes, reading());
+        if std::mem::replace(&mut self.was_sound, is_sound && entry.part == 0) && !is_sound {
+            return Err(Problem::Spoilt);
+        }
+        self.send(Event::Object(object));
+        if is_slow { Err(Problem::Slow) } else { Ok(()) }
     }
 
     fn send(&self, event: Event) -> bool {

@@ -3,15 +3,16 @@
 use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio_rustls::rustls::crypto::ring;
 use ureq::http::{Response, StatusCode, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 use ureq::unversioned::transport::{ConnectProxyConnector, Connector, RustlsConnector};
-use ureq::{Agent, Body, ResponseExt};
+use ureq::{Agent, Body};
 use url::Url;
 
+use super::cookies::Cookies;
 use super::playlist::{NotAPlaylist, Playlist, Variables};
 use super::resolver::ScopedResolver;
 use super::transport::MeteredConnector;
@@ -19,6 +20,8 @@ use crate::Egress;
 
 /// A day's rewind window of 2 s segments.
 const MAX_PLAYLIST_BYTES: u64 = 16 << 20;
+const MAX_REDIRECTIONS: usize = 10;
+const MAX_REDIRECTION_BYTES: u64 = 16 << 10;
 
 /// Why something could not be had. None of these names an address, which may hold a token.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +32,8 @@ pub enum FetchError {
     Timeout,
     #[error("its server did not send the byte range that was asked for")]
     Range,
+    #[error("its server redirects for ever, or to no HTTP address")]
+    Redirection,
     #[error("it is too large")]
     TooLarge,
     #[error(transparent)]
@@ -50,11 +55,14 @@ impl From<ureq::Error> for FetchError {
 
 /// An HTTP client that keeps its connections.
 #[derive(Clone)]
-pub struct Upstream(Agent);
+pub struct Upstream {
+    agent: Agent,
+    cookies: Cookies,
+}
 
 impl Upstream {
     /// Trusts the certificates in the file that `SSL_CERT_FILE` names, or else Mozilla's.
-    pub fn new(resolver: ScopedResolver, egress: Egress) -> Self {
+    pub fn new(resolver: ScopedResolver, cookies: Cookies, egress: Egress) -> Self {
         let pem = std::env::var_os("SSL_CERT_FILE").and_then(|path| std::fs::read(path).ok());
         let roots = pem.map_or(RootCerts::WebPki, |pem| {
             RootCerts::from(parse_pem(&pem).filter_map(|item| match item {
@@ -69,10 +77,11 @@ impl Upstream {
         let config = Agent::config_builder()
             .tls_config(tls.build())
             .user_agent(concat!("swarmcast/", env!("CARGO_PKG_VERSION")))
+            .max_redirects(0)
             .http_status_as_error(false);
         let connector = ().chain(ConnectProxyConnector::default());
         let connector = connector.chain(MeteredConnector(egress)).chain(RustlsConnector::default());
-        Self(Agent::with_parts(config.build(), connector, resolver))
+        Self { agent: Agent::with_parts(config.build(), connector, resolver), cookies }
     }
 
     /// The playlist at `url`, and where it came from after any redirection.
@@ -82,8 +91,7 @@ impl Upstream {
         inherited: &Variables,
         timeout: Duration,
     ) -> Result<(Playlist, Url), FetchError> {
-        let response = self.get(url, None, timeout)?;
-        let source = Url::parse(&response.get_uri().to_string()).unwrap_or_else(|_| url.clone());
+        let (response, source) = self.get(url, None, timeout)?;
         let text = read(response, MAX_PLAYLIST_BYTES)?;
         Ok((Playlist::parse(&String::from_utf8_lossy(&text), &source, inherited)?, source))
     }
@@ -96,7 +104,7 @@ impl Upstream {
         limit: usize,
         timeout: Duration,
     ) -> Result<Vec<u8>, FetchError> {
-        let response = self.get(url, range, timeout)?;
+        let (response, _) = self.get(url, range, timeout)?;
         if range.is_some() != (response.status() == StatusCode::PARTIAL_CONTENT) {
             return Err(FetchError::Range);
         }
@@ -105,23 +113,41 @@ impl Upstream {
         if is_exact { Ok(bytes) } else { Err(FetchError::Range) }
     }
 
+    /// The answer, and where it came from. Each redirection may set cookies, and is sent its own.
     fn get(
         &self,
         url: &Url,
         range: Option<&Range<u64>>,
         timeout: Duration,
-    ) -> Result<Response<Body>, FetchError> {
-        let mut request = self.0.get(url.as_str()).config().timeout_global(Some(timeout)).build();
-        if let Some(Range { start, end }) = range {
-            request = request
-                .header(header::RANGE, format!("bytes={start}-{}", end - 1))
-                .header(header::ACCEPT_ENCODING, "identity");
+    ) -> Result<(Response<Body>, Url), FetchError> {
+        let (mut url, began) = (url.clone(), Instant::now());
+        for _ in 0..=MAX_REDIRECTIONS {
+            let left = timeout.checked_sub(began.elapsed()).ok_or(FetchError::Timeout)?;
+            let mut request =
+                self.agent.get(url.as_str()).config().timeout_global(Some(left)).build();
+            if let Some(Range { start, end }) = range {
+                request = request
+                    .header(header::RANGE, format!("bytes={start}-{}", end - 1))
+                    .header(header::ACCEPT_ENCODING, "identity");
+            }
+            if let Some(cookies) = self.cookies.header_for(&url) {
+                request = request.header(header::COOKIE, cookies);
+            }
+            let response = request.call()?;
+            let values =
+                |name| response.headers().get_all(name).iter().filter_map(|it| it.to_str().ok());
+            values(header::SET_COOKIE).for_each(|it| self.cookies.set(it, &url));
+            let location =
+                values(header::LOCATION).next().filter(|_| response.status().is_redirection());
+            url = match (response.status(), location) {
+                (StatusCode::OK | StatusCode::PARTIAL_CONTENT, _) => return Ok((response, url)),
+                (status, None) => return Err(FetchError::Status(status)),
+                (_, Some(location)) => url.join(location).or(Err(FetchError::Redirection))?,
+            };
+            // Its connection is used again only if it has been read.
+            _ = read(response, MAX_REDIRECTION_BYTES);
         }
-        let response = request.call()?;
-        match response.status() {
-            StatusCode::OK | StatusCode::PARTIAL_CONTENT => Ok(response),
-            status => Err(FetchError::Status(status)),
-        }
+        Err(FetchError::Redirection)
     }
 }
 

@@ -21,7 +21,7 @@ mod writer;
 use std::path::{Path, PathBuf};
 
 pub use cover::Cover;
-pub(crate) use hls_tap::{HlsTap, Progress};
+pub(crate) use hls_tap::HlsTap;
 pub(super) use queue::Sent;
 pub use record::{Content, Record, SentAs, Session};
 pub(super) use replay::first_record_from;

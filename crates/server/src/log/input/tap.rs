@@ -1,7 +1,6 @@
 //! Copies an input's bytes into the writer's queue as they pass.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
@@ -25,7 +24,6 @@ const FIRST_BURST_BYTES: f64 = 1_048_576.0;
 pub struct InputTap {
     pub(super) shared: Arc<Shared>,
     pub(super) log_segment: u64,
-    pub(super) data: PathBuf,
 }
 
 impl InputTap {

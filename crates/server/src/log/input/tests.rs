@@ -5,7 +5,6 @@ use std::time::Duration;
 use std::{fs, io, iter, thread};
 
 use swarmcast_media::TsHandling;
-use swarmcast_media::objects::Label;
 
 use super::queue::{QUEUE_BYTES, Shared};
 use super::*;
@@ -40,7 +39,7 @@ fn saved(data: &Path) -> Vec<u8> {
 
 #[test]
 fn an_encoder_never_waits_for_a_disk_that_has_hung_for_good_and_the_loss_is_warned_of() {
-    let tap = InputTap { shared: Arc::default(), log_segment: 0, data: PathBuf::new() };
+    let tap = InputTap { shared: Arc::default(), log_segment: 0 };
     let mut input = tap.save(reads(vec![0; QUEUE_BYTES / 100], 120), 0, TsHandling::Package, false);
     assert_eq!((input.by_ref().take(100).count(), tap.warnings()), (100, vec![]));
     assert_eq!((input.count(), tap.warnings()[0].code), (20, "not_recording"));
@@ -48,7 +47,7 @@ fn an_encoder_never_waits_for_a_disk_that_has_hung_for_good_and_the_loss_is_warn
 
 #[test]
 fn nor_does_a_pipe_that_is_live() {
-    let tap = InputTap { shared: Arc::default(), log_segment: 0, data: PathBuf::new() };
+    let tap = InputTap { shared: Arc::default(), log_segment: 0 };
     tap.save(reads(vec![0; QUEUE_BYTES], 1), 0, TsHandling::Carry, false).for_each(drop);
     let live = reads(vec![0; 1_000], 3).inspect(|_| thread::sleep(Duration::from_millis(1)));
     assert_eq!(tap.save(live, 1, TsHandling::Carry, true).count(), 3);
@@ -57,7 +56,7 @@ fn nor_does_a_pipe_that_is_live() {
 #[test]
 fn on_a_small_disk_a_pipe_with_no_pacing_stays_close_to_the_writer() {
     let shared = Arc::new(Shared { disk_bytes: Some(32 << 20), ..Shared::default() });
-    let tap = InputTap { shared, log_segment: 0, data: PathBuf::new() };
+    let tap = InputTap { shared, log_segment: 0 };
     let session = Session { id: 0, input: 0, handling: TsHandling::Carry, log_segment: 0 };
     let shared = tap.shared.clone();
     let pipe = thread::spawn(move || {
@@ -107,23 +106,4 @@ fn input_that_was_cut_short_after_it_was_synced_does_not_stand_in_for_the_log() 
     assert!(holds(1, 45_000, false), "a full disk tears the last record");
     assert!(!holds(0, 45_000, false));
     assert!(!holds(1, 45_000, true));
-}
-
-#[test]
-fn an_hls_input_goes_on_after_the_last_segment_that_an_earlier_run_saved_whole() {
-    let data = tempfile::tempdir().unwrap();
-    let run = |sequences: std::ops::Range<u64>| {
-        let folder = DataFolder::lock(data.path()).unwrap();
-        let mut log = Log::open(folder, &key().stream(), DEFAULT_RETENTION_BYTES).unwrap();
-        let tap = HlsTap::new(log.save_input());
-        let last = tap.progress(0, 0).map(|it| it.last.sequence);
-        for sequence in sequences {
-            tap.save(0, &Label { sequence, ..Label::default() }, &[], &[1; 100_000]);
-        }
-        last
-    };
-    assert_eq!(run(5..8), None);
-    let file = fs::File::options().write(true).open(segments_of(data.path()).path_of(0));
-    file.unwrap().set_len(250_000).unwrap();
-    assert_eq!([run(7..9), run(9..9), run(9..9)], [Some(6), Some(8), Some(8)]);
 }

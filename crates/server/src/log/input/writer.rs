@@ -38,7 +38,7 @@ impl WriterThread {
         let shared = Arc::new(Shared { disk_bytes, ..Shared::default() });
         shared.news.lock().notices.extend(Forecaster::at_start(&mut space.lock()));
         let segment_bytes = space.lock().segment_bytes();
-        let tap = InputTap { shared: shared.clone(), log_segment, data: data.clone() };
+        let tap = InputTap { shared: shared.clone(), log_segment };
         let writer = Writer {
             data,
             space,
