@@ -4,34 +4,41 @@ import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
 import { test } from "node:test";
 import { loaderClass } from "../src/hls/loader.js";
-import { namesOf } from "../src/hls/names.js";
+import { hashOf, namesOf } from "../src/hls/names.js";
 import { Proof } from "../src/hls/proof.js";
 import { Scheduler } from "../src/hls/scheduler.js";
 import { Store } from "../src/hls/store.js";
-import { knownIssue } from "./rig/known-issue.js";
 
 const BYTES = 20_000;
 
 class Player {
   hasMismatched = false;
+  ranges = 0;
   #store = new Store();
   #Loader;
   #onCdn;
 
-  constructor() {
+  /** The swarm's origin follows the folder `root`. One of release 0.6 does not say which. */
+  constructor(root) {
+    this.#store.rootHash = root && hashOf(root);
     const hls = { media: { currentTime: 0, playbackRate: 1 }, levels: [], bandwidthEstimate: 8e6 };
     hls.latestLevelDetails = { edge: 12, targetduration: 4 };
     const scheduler = (this.scheduler = new Scheduler(hls, this.#store));
     scheduler.root = new URL("https://cdn.example/b/");
     scheduler.joinedAt = performance.now();
-    const body = () => new Uint8Array(this.#onCdn).buffer;
+    const body = ({ rangeStart, rangeEnd }) => {
+      this.ranges += Number(Boolean(rangeEnd));
+      return new Uint8Array(this.#onCdn.subarray(rangeStart, rangeEnd)).buffer;
+    };
     class Cdn {
       stats = { loading: {}, loaded: BYTES };
-      load = (_, __, { onSuccess }) => onSuccess({ data: body() }, this.stats);
+      load = (context, _, { onSuccess }) => onSuccess({ data: body(context) }, this.stats);
+      destroy() {}
     }
     this.totals = { swarm: 0, cdn: 0 };
     this.#Loader = loaderClass(Cdn, {
       ...{ scheduler, store: this.#store, totals: this.totals, downloads: new Map() },
+      rangesFrom: 0,
       proof: new Proof(scheduler, () => (this.hasMismatched = true)),
       describe: (_, context) => scheduler.describe(context, performance.now()),
     });
@@ -89,10 +96,22 @@ test("nor does one folder for another, to which the playlist has been redirected
 });
 
 test("a slate in the match's own folder, with no discontinuity after it, does not vouch for the match", async () => {
-  const player = new Player();
+  const player = new Player("/a/");
   await player.savesOn("/b/1.ts", 0);
-  const isOwn = await player.keepsToItsMatch("/b/2.ts", 0);
-  knownIssue(() => assert.ok(isOwn));
+  assert(await player.keepsToItsMatch("/b/2.ts", 0));
+  assert(player.hasMismatched);
+});
+
+test("only a viewer whose folder is not the origin's, as with a token in it, checks each segment", async () => {
+  for (const [root, ranges] of [
+    ["/b/", 0],
+    [undefined, 0],
+    ["/origins-token/b/", 2],
+  ]) {
+    const [player, saved] = [new Player(root), []];
+    for (const nth of [0, 1, 2]) saved.push(await player.savesOn(`/b/${nth}.ts`, 0));
+    assert.deepEqual([saved, player.ranges], [[false, true, true], ranges]);
+  }
 });
 
 test("a discontinuity costs the right link one segment", async () => {

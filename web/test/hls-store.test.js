@@ -53,7 +53,7 @@ test("a fuzzed stream never makes the reader throw, or yield a piece outside its
     assert(offset + bytes.length <= total && total <= 32 << 20);
     pieces++;
   };
-  const reader = new PieceReader({ ladder() {}, piece });
+  const reader = new PieceReader({ ladder() {}, root() {}, piece });
   for (let round = 0; round < 100_000; round++) {
     const bytes = Buffer.concat([KEYFRAME, KEYFRAME]);
     for (let changes = random(4); changes > 0; changes--) {

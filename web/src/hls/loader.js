@@ -121,6 +121,7 @@ export function loaderClass(SiteLoader, shared) {
     #isDoubtful(object) {
       return (
         mayBeOtherVideo(object.name, this.context.url) ||
+        scheduler.mayBeOtherMatch(this.#request) ||
         scheduler.mayBeEarlier(object, this.#request)
       );
     }

@@ -20,6 +20,7 @@ export class Membership {
     this.#maxUpload = options.maxUpload;
     const reader = new PieceReader({
       ladder: (bandwidths) => (this.#ladder = bandwidths),
+      root: (hash) => (store.rootHash = hash),
       piece: (piece) => store.add(piece, performance.now()),
     });
     const ignore = () => {};

@@ -2,9 +2,11 @@
 
 import { sha256 } from "./sha256.js";
 
+export const hashOf = (secret) => sha256(secret).slice(0, 32);
+
 /** A path from outside the root, or a query, may hold the origin's token, so it gives only a hash. */
 export function withoutSecrets(path, query) {
-  const hash = (secret) => `/${sha256(secret).slice(0, 32)}`;
+  const hash = (secret) => `/${hashOf(secret)}`;
   if (query.length > 1) return `${hash(path + query)}?*`;
   return (path.startsWith("/") ? hash(path) : path) + query;
 }

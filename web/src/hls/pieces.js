@@ -9,6 +9,7 @@ const MAX_BOX_BYTES = MAX_OBJECT_BYTES + 512;
 
 const text = new TextDecoder();
 const viewOf = (bytes) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+const hex = (bytes) => Array.from(bytes, (it) => it.toString(16).padStart(2, "0")).join("");
 
 function join(first, second) {
   const both = new Uint8Array(first.length + second.length);
@@ -25,7 +26,7 @@ export class PieceReader {
   /** The start of a box that is not yet whole. It is `undefined` while a keyframe is awaited. */
   #held;
 
-  /** `listener` has `ladder(bandwidths)` and `piece({ name, digest, total, offset, bytes })`. */
+  /** `listener` has `ladder(bandwidths)`, `root(hash)` and `piece({ name, digest, total, offset, bytes })`. */
   constructor(listener) {
     this.#listener = listener;
   }
@@ -41,6 +42,7 @@ export class PieceReader {
       if (length > rest.length) break;
       const [type, body] = [rest.subarray(4, HEADER_BYTES), rest.subarray(HEADER_BYTES, length)];
       if (text.decode(type) === "hlsl") this.#readLadder(body);
+      if (text.decode(type) === "hlsr") this.#listener.root(hex(body));
       if (text.decode(type) === "hlsp") this.#readPiece(body);
       rest = rest.subarray(length);
     }

@@ -2,7 +2,7 @@
 // See journal 204.
 
 import { CdnMeter } from "./cdn-meter.js";
-import { isInRoot, mayBeOtherVideo, namesOf } from "./names.js";
+import { hashOf, isInRoot, mayBeOtherVideo, namesOf } from "./names.js";
 import { ANY_STREAM } from "./proof.js";
 
 /** The buffer that is left when the CDN's answer is due: half of what is asked for, within these. */
@@ -76,6 +76,12 @@ export class Scheduler {
     const { edge, targetduration } = this.#hls.latestLevelDetails ?? {};
     const listedAt = askedAt - 1000 * (edge - media.start - media.duration);
     return this.#store.hasReusedName || object.beganAt < listedAt - 1000 * targetduration;
+  }
+
+  /** Whether its name is relative to another folder than the origin's. That may be a token, or another match. */
+  mayBeOtherMatch({ scope }) {
+    const { rootHash } = this.#store;
+    return Boolean(rootHash) && scope !== ANY_STREAM && rootHash !== hashOf(this.root.pathname);
   }
 
   /** Unless the CDN `hasRanges`, it must have time to send the whole. */

@@ -49,6 +49,8 @@ export class Store {
   receivedBytes = 0;
   /** Whether it has ever had two objects of one name. */
   hasReusedName = false;
+  /** That of the origin's folder, once it has said. An origin of release 0.6 never does. */
+  rootHash;
 
   constructor(mirrors) {
     /** What an origin is called in the names by which objects are found. */
