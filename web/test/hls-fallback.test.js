@@ -1,7 +1,6 @@
 // The loader for hls.js, in Chromium and Firefox: whatever fails on our side, the picture goes on.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SWARMCAST } from "./rig/broadcast.js";
@@ -117,11 +116,10 @@ test("nor are they harmed if the liars hold the origin's one stream", async (t) 
 
 describe("a swarm that cannot be joined", { concurrency: true }, () => {
   test("the origin is full", async (t) => {
-    const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
+    const { watch } = await broadcast(t, "--cap", "4Mbit");
     // One viewer takes all that there is, and nobody brings any upload.
-    const flags = ["--no-upload", "--no-port-mapping", "--output", "-"];
-    const taker = (await stage.host()).spawn(SWARMCAST, ["watch", origin.link, ...flags]);
-    await once(taker.stdout.resume(), "data");
+    const taker = await watch("Chromium", { options: { maxUpload: 0 } });
+    await taker.until(({ state, received }) => state === "live" && received > 0);
     await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
       await viewer.until(({ state }) => state === "full" || state === "queued");
       await expectUnharmed(viewer);

@@ -8,17 +8,16 @@ import os
 import time
 from pathlib import Path
 
-from hls_rig import objects, playlist, serve
+from hls_rig import playlist, serve
 from media_rig import X264, Show, ffmpeg, path, picture, seal, together, tone, verdict
 
 seal()
 PACKAGING = "-f hls -hls_time 2 -hls_list_size 0 -hls_segment_filename s%d.ts s.m3u8"
 ffmpeg(f"{picture()} {tone()} -t 50 {X264} -g 50 -c:a aac {PACKAGING}")
-SEGMENTS = {it.read_bytes() for it in Path(path("")).glob("s*.ts")}
 
 
 def watch(name, *options):
-    """How many whole segments a viewer with no token got, and what the origin said."""
+    """Whether a viewer with no token got any of the stream, and what the origin said."""
     began = time.time()
 
     def answer(url, query):
@@ -31,12 +30,13 @@ def watch(name, *options):
     show = Show(name, serve(answer) + "/live/v.m3u8?token=paid", *options)
     time.sleep(20)
     show.stop()
-    count = sum(it[1] in SEGMENTS for it in objects(show.output)) if os.path.exists(show.output) else 0
-    print(f"{name}: a viewer with no token got {count} whole segments")
-    return count, show.log()
+    # `watch` refuses an HLS input once it has had a keyframe of it.
+    got_any = "loader for hls.js" in Path(path(f"{name}.viewer.log")).read_text()
+    print(f"{name}: a viewer with no token got some of the stream: {got_any}")
+    return got_any, show.log()
 
 
 r = together(tickets=lambda: watch("tickets", "--require-tickets"), default=lambda: watch("default"))
-is_open = r["default"][0] > 0 or "--require-tickets" not in r["default"][1]
-tickets_hold = r["tickets"][0] == 0 and "Following " in r["tickets"][1]
-verdict(tickets_hold and (is_open or watch("public", "--public-input")[0] > 0), is_open)
+is_open = r["default"][0] or "--require-tickets" not in r["default"][1]
+tickets_hold = not r["tickets"][0] and "Following " in r["tickets"][1]
+verdict(tickets_hold and (is_open or watch("public", "--public-input")[0]), is_open)

@@ -124,6 +124,13 @@ impl Builder {
         self
     }
 
+    /// Calls `notify` if it stops by itself with the error that [`Client::wait`] returns. It runs on the
+    /// network's thread, so it must not block.
+    pub fn on_error(mut self, notify: impl FnOnce(&Error) + Send + 'static) -> Self {
+        self.callbacks.error = Some(Box::new(notify));
+        self
+    }
+
     /// Calls `handle` with each generation and each gap, for a player that keeps deadlines itself.
     /// It runs on the network's thread, so it must not block.
     pub fn on_command(mut self, handle: impl FnMut(PlayerCommand) + Send + 'static) -> Self {

@@ -123,7 +123,7 @@ impl Client {
     ///
     /// # Errors
     ///
-    /// [`Error::Refused`] or [`Error::Output`], if one of them stopped it first.
+    /// [`Error::Refused`], [`Error::NotVideo`] or [`Error::Output`], if one of them stopped it first.
     pub fn wait(mut self) -> Result<(), Error> {
         let (outcome, server) = self.join();
         if let Some(server) = server.filter(|_| outcome.is_ok()) {

@@ -32,6 +32,12 @@ pub enum Error {
     /// The broadcast turned this viewer away, and waiting will not help.
     #[error("{}", State::Refused(*.0).remedy().unwrap_or_default())]
     Refused(Refusal),
+    /// The origin follows an HLS playlist, so its stream is that playlist's files and no video.
+    #[error(
+        "this link carries a site's own HLS, which only the loader for hls.js can play; \
+         open the broadcaster's page, or ask for the link of an origin that has an encoder for its input"
+    )]
+    NotVideo,
     /// The function given to [`Builder::on_video`](crate::Builder::on_video) failed.
     #[error("cannot write the stream: {0}")]
     Output(#[source] io::Error),

@@ -18,6 +18,7 @@ use crate::{Error, PlayerCommand, State, Stats};
 pub(crate) type Ending = (Result<(), Error>, Option<LocalServer>);
 
 type WriteVideo = Box<dyn FnMut(&[u8]) -> io::Result<()> + Send>;
+type NotifyError = Box<dyn FnOnce(&Error) + Send>;
 
 thread_local! {
     /// The gate of the client whose callbacks this thread calls, if it does.
@@ -74,6 +75,7 @@ impl Delivered {
 pub(crate) struct Callbacks {
     pub video: Option<WriteVideo>,
     pub state: Option<Box<dyn FnMut(State) + Send>>,
+    pub error: Option<NotifyError>,
     pub command: Option<Box<dyn FnMut(PlayerCommand) + Send>>,
 }
 
@@ -125,13 +127,18 @@ impl Outputs {
         self.writer.as_ref().is_some_and(|(_, thread)| thread.is_finished())
     }
 
-    /// Waits for the writer to take what is queued.
-    pub fn finish(self) -> Ending {
+    /// Waits for the writer to take what is queued. The `outcome` so far comes before the writer's.
+    pub fn finish(self, outcome: Result<(), Error>) -> Ending {
         self.server.iter().for_each(LocalServer::end);
-        let Some((queue, thread)) = self.writer else { return (Ok(()), self.server) };
-        drop(queue);
-        let outcome = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        (outcome.map_err(Error::Output), self.server)
+        let written = self.writer.map_or(Ok(()), |(queue, thread)| {
+            drop(queue);
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        });
+        let outcome = outcome.and(written.map_err(Error::Output));
+        if let Some((error, notify)) = outcome.as_ref().err().zip(self.callbacks.error) {
+            self.gate.call(|| notify(error));
+        }
+        (outcome, self.server)
     }
 }
 

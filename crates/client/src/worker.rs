@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
+use swarmcast_media::objects::is_object_stream;
 use swarmcast_node::clock;
 use swarmcast_proto::{Event, GenerationId, Instant, Played, SkipReason, StreamUrl, TimeDelta};
 
@@ -62,6 +63,8 @@ struct Playback {
     expected: Option<GenerationId>,
     /// Its byte counts are those of the sessions that have ended.
     stats: Stats,
+    /// The stream has turned out to be the files of an HLS playlist.
+    is_not_video: bool,
 }
 
 /// Says that the thread has finished, even if it panics.
@@ -94,6 +97,7 @@ impl Worker {
                 played: Played::default(),
                 expected: None,
                 stats: Stats::default(),
+                is_not_video: false,
             },
             shared: Finishing(shared),
             next_network_check: clock::now() + NETWORK_CHECK_INTERVAL,
@@ -138,11 +142,11 @@ impl Worker {
         }
         self.close_session();
         let state = self.playback.stats.state;
-        let (outcome, server) = self.playback.outputs.finish();
-        match state {
-            State::Refused(why) if state.remedy().is_some() => (Err(Error::Refused(why)), server),
-            _ => (outcome, server),
-        }
+        self.playback.outputs.finish(match state {
+            State::Refused(why) if state.remedy().is_some() => Err(Error::Refused(why)),
+            _ if self.playback.is_not_video => Err(Error::NotVideo),
+            _ => Ok(()),
+        })
     }
 
     fn apply(&mut self, settings: Settings) {
@@ -224,7 +228,10 @@ impl Worker {
 impl Playback {
     fn is_over(&self) -> bool {
         let state = self.stats.state;
-        state == State::Ended || state.remedy().is_some() || self.outputs.has_failed()
+        state == State::Ended
+            || state.remedy().is_some()
+            || self.is_not_video
+            || self.outputs.has_failed()
     }
 
     fn handle(&mut self, event: Event, now: Instant) {
@@ -248,6 +255,13 @@ impl Playback {
     }
 
     fn play(&mut self, command: PlayerCommand, now: Instant) {
+        if let PlayerCommand::Play { generation, .. } = &command {
+            self.is_not_video |=
+                generation.manifest().keyframe && is_object_stream(generation.bytes());
+        }
+        if self.is_not_video {
+            return self.handle(Event::State(State::Connecting), now);
+        }
         match command {
             PlayerCommand::Play { ingest_time, ref generation, .. } => {
                 self.stats.rendition = Some(generation.id().epoch.rendition);

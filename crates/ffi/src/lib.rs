@@ -5,10 +5,10 @@
 mod status;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use swarmcast_client::{Client, Error, Quality, Rate, State, Upload};
+use swarmcast_client::{Client, Error, Quality, Rate, Upload};
 
 pub use self::status::{OffAirCause, ViewerState, ViewerStats};
 
@@ -73,6 +73,8 @@ pub struct Viewer {
     client: Mutex<Option<Client>>,
     hls_url: String,
     stream_url: String,
+    /// Why it has stopped, if no state of the client's says so.
+    failure: Arc<OnceLock<String>>,
 }
 
 #[uniffi::export]
@@ -84,6 +86,8 @@ impl Viewer {
         options: ViewerOptions,
         listener: Option<Arc<dyn ViewerListener>>,
     ) -> Result<Self, SwarmcastError> {
+        let (failure, tell) = (Arc::<OnceLock<String>>::default(), telling(listener));
+        let (noted, tell_failure) = (failure.clone(), tell.clone());
         let client = Client::builder(link)
             .upload(upload(options.max_upload_kbps))
             .peers(options.peers)
@@ -91,12 +95,19 @@ impl Viewer {
             .metered(options.metered)
             .upload_when_metered(options.upload_when_metered)
             .serve_locally()
-            .on_state(telling(listener))
+            .on_state(move |state| tell(state.into()))
+            .on_error(move |error| {
+                if !matches!(error, Error::Refused(_)) {
+                    let remedy = noted.get_or_init(|| error.to_string()).clone();
+                    tell_failure(ViewerState::Failed { remedy });
+                }
+            })
             .start()?;
         Ok(Self {
             hls_url: client.hls_url().unwrap_or_default(),
             stream_url: client.stream_url().unwrap_or_default(),
             client: Mutex::new(Some(client)),
+            failure,
         })
     }
 
@@ -112,7 +123,9 @@ impl Viewer {
 
     /// How it stood a moment ago. Nothing, once it has been stopped.
     pub fn stats(&self) -> Option<ViewerStats> {
-        self.with(|client| client.stats().into())
+        let stats = self.with(|client| ViewerStats::from(client.stats()))?;
+        let failed = self.failure.get().map(|it| ViewerState::Failed { remedy: it.clone() });
+        Some(ViewerStats { state: failed.unwrap_or(stats.state), ..stats })
     }
 
     /// Call it when the system reports another network. The viewer moves to it, and forwards nothing
@@ -164,9 +177,9 @@ impl Viewer {
 }
 
 /// An exception in the listener comes here as a panic, which must not end the network's thread.
-fn telling(listener: Option<Arc<dyn ViewerListener>>) -> impl FnMut(State) + Send {
+fn telling(listener: Option<Arc<dyn ViewerListener>>) -> impl Fn(ViewerState) + Clone + Send {
     move |state| {
-        let tell = || listener.iter().for_each(|it| it.on_state(state.into()));
+        let tell = || listener.as_ref().map(|it| it.on_state(state));
         let _ = catch_unwind(AssertUnwindSafe(tell));
     }
 }
@@ -199,7 +212,9 @@ mod tests {
     #[test]
     fn a_listener_that_throws_stops_nothing_and_hears_the_next_state() {
         let listener = Arc::new(Throwing(Mutex::new(0)));
-        [State::Live, State::Ended].into_iter().for_each(telling(Some(listener.clone())));
+        [ViewerState::Live, ViewerState::Ended]
+            .into_iter()
+            .for_each(telling(Some(listener.clone())));
         assert_eq!(*listener.0.lock(), 2);
     }
 }
