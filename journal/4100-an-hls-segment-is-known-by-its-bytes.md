@@ -37,6 +37,9 @@ In all four, a cache played old copies of the playlist forward, which looks like
 Before that, a failed request doubled the wait meant for a short answer, which left segments cut short for minutes. And the last saved segment was taken for proof even when it was seen to be added again, which lost it from the second showing.
 
 **The cost.** A start downloads the window, up to three minutes, and saves it again. Low latency is downloaded twice. `export` reads an HLS input once more for each of its passes.
+The code was meant to shrink, and grew by about 300 lines. The saving side lost half of its lines, but reading timestamps, naming jumps and the file of other bytes are new.
+
+**Old folders.** We ran 22 of the cases with the origin of 0.6 and this `export`. Only the four in which that origin had never saved the video failed.
 
 **The limits.** A packager that starts again unseen, with the very same numbers and bytes, is taken to have paused. Segments that are encrypted whole have no timestamps, so only their numbers show a gap. `--rendition` still reads the log of a folder that has an encoder's input too, or whose saved input is damaged.
 

@@ -23,4 +23,4 @@ got = follow_all(
 found = {tag: (it.lost(), it.export_names_a_hole, it.verify_names_a_hole) for tag, it in got.items()}
 print(f"(pictures lost, export names it, verify does): {found}")
 silent = {tag: lost for tag, (lost, named, _) in found.items() if not named}
-verdict(any(silent.values()), f"up to {max(silent.values())} pictures are lost in silence")
+verdict(any(silent.values()), f"up to {max(silent.values(), default=0)} pictures are lost in silence")
