@@ -31,6 +31,7 @@ mod subtitles;
 mod timestamper;
 mod transcoder;
 mod udp;
+mod undated;
 mod watchdog;
 mod webvtt;
 
@@ -69,6 +70,7 @@ pub use self::srt::{
 };
 use self::subtitles::Subtitles;
 pub use self::timestamper::IngestTimestamper;
+use self::undated::Undated;
 use crate::gateway::Tls;
 use crate::log::input::InputTap;
 use crate::{Egress, clock};
@@ -154,6 +156,7 @@ pub enum LateEncoder {
 pub struct IngestBuilder {
     ingest: Ingest,
     repackages: bool,
+    max_delay: TimeDelta,
     limits: LagLimits,
     hang_up: Option<HangUp>,
     /// The first, if there is any.
@@ -183,6 +186,7 @@ impl IngestBuilder {
     /// Gives the origin's delay bound, and says what becomes of an encoder that stays too far
     /// behind for it. Call it before opening any input.
     pub fn set_max_delay(&mut self, max_delay: TimeDelta, late: LateEncoder) {
+        self.max_delay = max_delay;
         self.ingest.too_old = Some(dating::too_old(max_delay));
         self.limits.only_recorded = self.ingest.too_old.filter(|_| late != LateEncoder::Dropped);
         self.hang_up = (late != LateEncoder::Kept)
@@ -238,7 +242,7 @@ impl IngestBuilder {
             self.keep_log();
         } else {
             self.ingest.pipes += 1;
-            self.ingest.earliest = self.ingest.earliest.min(timestamper.earliest());
+            self.expect_live(timestamper.earliest());
         }
         let ts = sender.pipe_handling();
         sender.run(move |sender| match (is_file, &sender.ladder[..]) {
@@ -287,6 +291,7 @@ impl IngestBuilder {
         address: SocketAddr,
         end_after: Option<Duration>,
     ) -> Result<SocketAddr, IngestError> {
+        self.expect_live(clock::now());
         let sessions = self.read_sessions(matches!(protocol, Protocol::Udp(_)), end_after);
         match protocol {
             Protocol::Udp(senders) => {
@@ -305,9 +310,15 @@ impl IngestBuilder {
     pub fn take_from(&mut self, encoders: &Encoders) {
         let first_came = encoders.open(self.read_sessions(false, None));
         // Input is dated by when its socket was last seen empty.
-        let earliest = first_came.map_or(Instant::NEVER, |it| it - TimeDelta::millis(200));
-        self.ingest.earliest = self.ingest.earliest.min(earliest);
+        let earliest = first_came.unwrap_or_else(clock::now) - TimeDelta::millis(200);
+        self.expect_live(earliest);
         self.ingest.encoders.push(encoders.clone());
+    }
+
+    /// A live input may deliver from then on, and begin with a backlog.
+    fn expect_live(&mut self, from: Instant) {
+        let backlog = self.ingest.earliest.min(clock::now() - self.max_delay - TimeDelta::secs(1));
+        self.ingest.earliest = backlog.min(from);
     }
 
     fn read_sessions(&mut self, is_datagrams: bool, end_after: Option<Duration>) -> SessionQueue {
@@ -344,7 +355,8 @@ impl IngestBuilder {
     fn sender(&mut self) -> IngestSender {
         self.ingest.damage.push(Damage::default());
         self.ingest.open += 1;
-        let dates = Dates::default();
+        self.ingest.undated.push(Undated::default());
+        let dates = Dates::new(self.max_delay);
         self.ingest.dates.push(dates.clone());
         IngestSender {
             index: self.ingest.open - 1,
@@ -393,6 +405,7 @@ pub struct Ingest {
     pipes: usize,
     damage: Vec<Damage>,
     dates: Vec<Dates>,
+    undated: Vec<Undated>,
     delays: EncoderDelays,
     schedule: Schedule,
     file_start: FileStart,
@@ -429,6 +442,7 @@ impl Ingest {
             pipes: 0,
             damage: Vec::new(),
             dates: Vec::new(),
+            undated: Vec::new(),
             delays: EncoderDelays::default(),
             schedule: Schedule::default(),
             file_start: FileStart::default(),
@@ -443,6 +457,7 @@ impl Ingest {
         };
         Ok(IngestBuilder {
             ingest,
+            max_delay: TimeDelta::ZERO,
             limits: LagLimits::default(),
             repackages: false,
             hang_up: None,
@@ -463,8 +478,15 @@ impl Ingest {
     pub fn poll(&mut self) -> Result<Option<Input>, IngestError> {
         loop {
             let until = if self.open == 0 { Instant::NEVER } else { clock::now() };
-            if let Some(part) = self.delays.pop(until) {
+            let mut inputs = self.undated.iter_mut().zip(&self.dates).enumerate();
+            let dated = inputs.find_map(|(nth, (it, dates))| Some((nth, it.pop(until, dates)?)));
+            if let Some((input, (part, date))) = dated {
+                let Some(part) = self.date(input, part, date)? else { continue };
                 return Ok(Some(Input::Media(part)));
+            } else if let Some(part) = self.delays.pop(until) {
+                return Ok(Some(Input::Media(part)));
+            } else if self.undated.iter().any(Undated::is_full) {
+                return Ok(None);
             } else if self.open == 0 {
                 self.schedule.end();
                 return Ok(Some(Input::End));
@@ -478,8 +500,8 @@ impl Ingest {
                 Ok((part, damage)) => {
                     self.damage[index] = damage;
                     if let Some(part) = part {
-                        let Some(part) = self.date(index, part)? else { continue };
-                        return Ok(Some(Input::Media(part)));
+                        self.undated[index].push(part);
+                        continue;
                     }
                 }
                 Err(error) if self.open == 1 => return Err(error),
@@ -489,15 +511,20 @@ impl Ingest {
         }
     }
 
-    /// Exchanges the time at which a `part` came from this `input` for its date. Returns it, unless it
+    /// Exchanges the time at which a `part` came from this `input` for its `date`. Returns it, unless it
     /// has to keep step with other encoders'.
-    fn date(&mut self, input: usize, mut part: Part) -> Result<Option<Part>, IngestError> {
+    fn date(
+        &mut self,
+        input: usize,
+        mut part: Part,
+        date: Instant,
+    ) -> Result<Option<Part>, IngestError> {
         self.health.observe(&part);
         let dates = &self.dates[input];
         let is_of_new_source =
             usize::from(part.rendition) == input && dates.is_of_new_source(part.came);
         self.has_new_source |= is_of_new_source && input == 0;
-        part.came = dates.of(part.came);
+        part.came = date;
         for input in [input, SUBTITLES] {
             self.schedule.on_air(input, part.came).map_err(IngestError::Schedule)?;
         }

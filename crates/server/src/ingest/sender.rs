@@ -121,6 +121,13 @@ impl IngestSender {
 
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
+        let tap = self.tap.as_ref().filter(|_| self.hang_up.is_some());
+        if let Some((stream, ago)) = tap.and_then(|it| it.last_saved(self.index as u8)) {
+            self.dates.recall_parting(
+                &stream,
+                clock::now() - TimeDelta::from_secs_f64(ago.as_secs_f64()),
+            );
+        }
         let (mut patience, mut is_first) = (Duration::MAX, true);
         while let Ok(Session { stream, route, joint, call_reserve }) =
             admitted.recv_timeout(patience)
@@ -152,7 +159,6 @@ impl IngestSender {
 
     /// Reads one pipe or encoder, which is dated by its timestamps.
     pub fn read_live(&mut self, input: Box<dyn Source>, ts: TsHandling) -> Result<(), IngestError> {
-        let first = self.joint.map(|it| it.first);
         if self.joint.is_some_and(|it| !it.is_return) {
             self.dates.forget_parting();
         }
@@ -160,7 +166,7 @@ impl IngestSender {
         let remedies =
             Remedies { hang_up: self.hang_up, call_reserve: self.call_reserve.take(), pause };
         let input =
-            dating::follow(input, first, self.dates.clone(), remedies, self.operator.clone());
+            dating::follow(input, self.joint, self.dates.clone(), remedies, self.operator.clone());
         if !self.is_datagrams {
             return self.read_dated(input, ts);
         }

@@ -10,6 +10,8 @@ use super::source::Source;
 use crate::log::input::InputTap;
 
 pub(super) const GONE_NOTICE: &str = "The encoder has gone; viewers wait for it to come back.";
+/// An encoder with less delay than the last may have its dates moved on by this much, so that none goes back.
+pub(super) const OVERLAP: TimeDelta = TimeDelta::millis(500);
 
 /// One encoder's connection.
 pub(super) struct Session {
@@ -36,14 +38,14 @@ pub(super) struct Joint {
     pub is_measured: bool,
     /// It is taken for the one before, which has connected again.
     pub is_return: bool,
+    /// Its timestamps have kept level with our clock, so that date will stand.
+    pub is_level: bool,
 }
 
 impl Joint {
     /// The earliest date of a keyframe that viewers may be sent, if no encoder has over `max_lag`
     /// more delay than another. What comes before is only recorded.
     pub fn live_from(&self, max_lag: TimeDelta) -> Instant {
-        /// An encoder with less delay may have its dates moved on by this much, so that none goes back.
-        const OVERLAP: TimeDelta = TimeDelta::millis(500);
         if self.is_measured { self.aired_until - OVERLAP } else { self.aired_until + max_lag }
     }
 }

@@ -5,6 +5,7 @@
 //! too long for *them*. Only on its way to the origin is that exchanged for a date, in [`Dates`].
 
 mod hang_up;
+mod opening;
 mod parting;
 mod pause;
 #[cfg(test)]
@@ -18,10 +19,11 @@ use swarmcast_media::{MediaTime, Piece, Splitter, WORRYING_LAG};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 
 pub use self::hang_up::{HangUp, too_old};
+use self::opening::{Opening, Reading};
 use self::parting::Parting;
 pub use self::pause::PauseWatch;
 use super::operator::Operator;
-use super::sessions::CallReserve;
+use super::sessions::{CallReserve, Joint, OVERLAP};
 use super::source::Source;
 use crate::clock;
 
@@ -33,13 +35,19 @@ const LONGEST_FRAME: TimeDelta = TimeDelta::millis(300);
 const DOUBTFUL_LEAP: TimeDelta = TimeDelta::secs(1);
 /// A pipe that has been silent for this long may have another writer.
 const CHANGE_OF_WRITER: TimeDelta = TimeDelta::millis(500);
+/// A date may be this much after its read's arrival, which then stands in its place.
+const JITTER: TimeDelta = TimeDelta::millis(300);
 
 /// The dates of one input's recent reads. Clones share them.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Dates(Arc<Mutex<Table>>);
 
 #[derive(Default)]
 struct Table {
+    /// No viewer plays what is this old, so it does not matter how much older it is.
+    max_delay: TimeDelta,
+    /// The latest source's opening, and the first read that it bears on.
+    opening: Option<(Opening, Instant)>,
     by_timestamps: Entries,
     /// Reads that came together are told apart by a microsecond each, and must still get one date.
     by_arrival: Entries,
@@ -66,6 +74,25 @@ struct Entry {
 }
 
 impl Dates {
+    pub fn new(max_delay: TimeDelta) -> Self {
+        Self(Arc::new(Mutex::new(Table { max_delay, ..Table::default() })))
+    }
+
+    /// Whether the date for what `came` then will stand, or is too old already.
+    pub fn is_sure(&self, now: Instant, came: Instant) -> bool {
+        let table = self.0.lock();
+        let is_unsure = |(it, from): &(Opening, _)| *from <= came && now < it.unsure_until;
+        !table.opening.as_ref().is_some_and(is_unsure)
+            || table.by_timestamps.date(came) <= now - table.max_delay
+    }
+
+    /// When the source of what `came` then began, if it began with a backlog.
+    pub fn backlog_from(&self, came: Instant) -> Option<Instant> {
+        let table = self.0.lock();
+        let (opening, from) = table.opening.as_ref()?;
+        (*from <= came && opening.gain() > OVERLAP).then_some(*from)
+    }
+
     /// The date for what `came` then.
     pub fn of(&self, came: Instant) -> Instant {
         let floor = self.0.lock().floor.filter(|it| it.came <= came);
@@ -94,6 +121,11 @@ impl Dates {
         self.0.lock().is_given_up
     }
 
+    /// An earlier run's last connection ended with this `stream`, which `came` then.
+    pub fn recall_parting(&self, stream: &[u8], came: Instant) {
+        self.0.lock().parting = Parting::of_saved(stream, came);
+    }
+
     /// The next connection is another encoder's, whatever its timestamps.
     pub fn forget_parting(&self) {
         self.0.lock().parting = None;
@@ -105,6 +137,15 @@ impl Dates {
 }
 
 impl Table {
+    /// Makes all that came `from` then on `older_by` so much, but no more than too old.
+    fn backdate(&mut self, now: Instant, from: Instant, older_by: TimeDelta) {
+        let oldest = now - self.max_delay;
+        let entries = self.by_timestamps.0.iter_mut().rev();
+        for entry in entries.take_while(|it| it.came >= from && it.date > oldest) {
+            entry.date = oldest.max(entry.date.min(now + JITTER) - older_by);
+        }
+    }
+
     fn next_arrival(&mut self, came: Instant) -> Instant {
         let came = self.last_came.map_or(came, |last| came.max(last + TimeDelta::micros(1)));
         *self.last_came.insert(came)
@@ -144,16 +185,17 @@ pub struct Remedies {
 }
 
 /// One connection's or pipe's `input`, whose `dates` are noted as it is read. It ends early if
-/// `hang_up` says so. If it is taken up in its middle, the date of one of its `first` timestamps is known.
+/// `hang_up` says so. It has a `joint` if it is taken up in its middle.
 pub fn follow(
     input: impl Source,
-    first: Option<(MediaTime, Instant)>,
+    joint: Option<Joint>,
     dates: Dates,
     Remedies { mut hang_up, call_reserve, pause }: Remedies,
     operator: Operator,
 ) -> impl Source {
     let (mut input, mut dater) = (Some(input), Dater::new(dates, hang_up.is_some()));
-    (dater.first, dater.pause) = (first, pause);
+    (dater.first, dater.pause) = (joint.map(|it| it.first), pause);
+    dater.is_level = joint.is_some_and(|it| it.is_level);
     std::iter::from_fn(move || {
         Some(input.as_mut()?.next()?.map(|(came, bytes)| {
             let now = clock::now();
@@ -194,12 +236,16 @@ struct Dater {
     keeps_lag: bool,
     /// A timestamp and its date, which the first picture goes by.
     first: Option<(MediaTime, Instant)>,
+    /// It kept level with our clock before its next [`Opening`], as in reserve.
+    is_level: bool,
     /// How far its timestamps had run on earlier connections.
     earlier: TimeDelta,
     pause: Option<PauseWatch>,
     picture: Option<Track>,
     /// Sound dates the input while the picture is still. Each track may jump at its own moment.
     sounds: BTreeMap<u32, Track>,
+    /// The same as `began`, until its first picture.
+    opened: Option<Instant>,
     /// When its first read came.
     began: Option<Instant>,
     /// The latest date that any timestamp has given.
@@ -220,6 +266,8 @@ impl Dater {
             splitter,
             keeps_lag,
             first: None,
+            is_level: false,
+            opened: None,
             earlier: TimeDelta::ZERO,
             pause: None,
             picture,
@@ -248,6 +296,7 @@ impl Dater {
         let (pieces, sounds) = split.unwrap_or_default();
         pieces.iter().for_each(|piece| self.on_pictures(now, piece));
         let heard = sounds.into_iter().filter_map(|(id, time)| self.on_sound(now, id, time)).max();
+        self.follow_opening(now);
         if let Some((first, (date, lag))) = pieces.first().zip(heard)
             && pieces.iter().all(|it| it.frames.is_empty())
         {
@@ -263,12 +312,36 @@ impl Dater {
     }
 
     fn begin(&mut self, now: Instant, came: Instant) {
+        self.opened = Some(came);
         let reached = self.dates.of(came - TimeDelta::micros(1));
         let date = self.first.map(|(_, date)| date);
         self.lag = date.map_or(TimeDelta::ZERO, |it| now - it);
         self.dates.note(Entry { came, date: date.unwrap_or(Instant::NEVER) });
         let table = &mut *self.dates.0.lock();
         (table.floor, table.new_source) = (date.map(|_| Entry { came, date: reached }), Some(came));
+        table.opening = None;
+    }
+
+    /// Takes what the timestamps have just gained off the dates of what came before.
+    fn follow_opening(&mut self, now: Instant) {
+        let tracks = || self.picture.iter().chain(self.sounds.values());
+        let Some(lag) = tracks().filter(|it| it.latest_came == now).map(|it| it.clock.lag()).min()
+        else {
+            return;
+        };
+        let gain = tracks().map(|it| it.gain).max().unwrap_or_default();
+        let is_draining = |it: &Track| it.clock.is_racing(now) && it.clock.backlog_date().is_none();
+        let is_draining =
+            self.picture.iter().any(is_draining) && self.sounds.values().any(is_draining);
+        let table = &mut *self.dates.0.lock();
+        let Some((opening, from)) = &mut table.opening else { return };
+        let (older_by, from) = (opening.read(now, Reading { gain, lag, is_draining }), *from);
+        if older_by > TimeDelta::ZERO {
+            // What is too old to date would pass for a stream of a huge rate.
+            self.has_leapt |=
+                older_by >= table.max_delay && self.picture.iter().any(Track::is_moving);
+            table.backdate(now, from, older_by);
+        }
     }
 
     /// All that it has read so far turns out to be this late.
@@ -286,7 +359,7 @@ impl Dater {
     /// What comes after this is dated as a new source's would be.
     fn forget_lag(&mut self, came: Instant) {
         (self.picture, self.sounds, self.lag) = Default::default();
-        self.has_leapt = true;
+        (self.has_leapt, self.is_level) = (true, true);
         self.dates.0.lock().new_source = Some(came);
     }
 
@@ -302,10 +375,13 @@ impl Dater {
     fn on_pictures(&mut self, now: Instant, piece: &Piece) {
         for (nth, &time) in piece.decode_times.iter().enumerate() {
             let has_restarted = |it: &mut Track| time.ticks_after(it.latest) < 0;
-            if self.picture.take_if(has_restarted).is_some() {
+            let mut opens =
+                self.picture.is_none().then(|| self.opened.take().unwrap_or(piece.came));
+            if let Some(last) = self.picture.take_if(has_restarted) {
                 self.dates.0.lock().new_source = Some(piece.came);
                 if !self.keeps_lag {
                     (self.lag, self.sounds) = Default::default();
+                    opens = (now - last.latest_came >= CHANGE_OF_WRITER).then_some(piece.came);
                 }
             }
             let parting = self.dates.0.lock().parting.take();
@@ -320,10 +396,17 @@ impl Dater {
                 self.earlier = parting.length + step;
                 self.take_on_lag(now, lag);
             }
+            if let Some(from) = opens {
+                let table = &mut *self.dates.0.lock();
+                let is_level = std::mem::take(&mut self.is_level);
+                table.opening =
+                    Some((Opening::new(now, self.lag, table.max_delay, is_level), from));
+            }
             let track = self.picture.get_or_insert_with(|| Track::new(now, time, self.lag));
-            let is_moving = track.last_step.is_some_and(|it| it < LONGEST_FRAME);
+            let is_moving = track.is_moving();
             self.has_leapt |= track.advance(now, time, self.keeps_lag) == Some(true) && is_moving;
             let (date, lag) = (track.clock.date(), track.clock.lag());
+            self.follow_opening(now);
             if nth == 0 {
                 self.note(now, piece.came, date, lag);
             }
@@ -350,7 +433,10 @@ impl Dater {
         let backlog = backlog.filter(|_| tracks.any(|it| it.clock.is_racing(now)));
         self.dates.note(Entry { came, date: self.latest.min(backlog.unwrap_or(Instant::NEVER)) });
         // Viewers skip a long backlog too, and the operator must hear of that.
-        self.dates.0.lock().lag = Some(backlog.map_or(self.lag, |it| self.lag.max(came - it)));
+        let table = &mut *self.dates.0.lock();
+        let unsure = table.opening.as_ref().filter(|(it, _)| now < it.unsure_until);
+        let outrun = unsure.map(|(it, _)| it.gain()).filter(|&it| it >= table.max_delay);
+        table.lag = Some(self.lag).max(backlog.map(|it| came - it)).max(outrun);
     }
 }
 
@@ -358,6 +444,14 @@ impl Drop for Dater {
     fn drop(&mut self) {
         let table = &mut *self.dates.0.lock();
         (table.lag, table.is_given_up) = (None, false);
+        // A connection that breaks off within its backlog has not shown how long that was.
+        if let Some((opening, from)) = &mut table.opening {
+            let until = std::mem::replace(&mut opening.unsure_until, Instant::LONG_AGO);
+            let (now, from) = (self.latest_came, *from);
+            if self.keeps_lag && now < until && opening.gain() > DOUBTFUL_LEAP {
+                table.backdate(now, from, table.max_delay + JITTER);
+            }
+        }
         if let Some(track) = self.picture.as_ref().filter(|_| self.keeps_lag) {
             let length = self.earlier + TimeDelta::millis(track.ticks / 90);
             let made = track.latest_came - track.clock.lag();
@@ -376,6 +470,8 @@ struct Track {
     /// From the first to the latest, at 90 kHz.
     ticks: i64,
     last_step: Option<TimeDelta>,
+    /// By how much in all its timestamps have come sooner than seemed possible.
+    gain: TimeDelta,
     /// The last timestamp leapt out of a backlog, and was not believed.
     has_doubted: bool,
 }
@@ -388,8 +484,13 @@ impl Track {
             latest_came: now,
             ticks: 0,
             last_step: None,
+            gain: TimeDelta::ZERO,
             has_doubted: false,
         }
+    }
+
+    fn is_moving(&self) -> bool {
+        self.last_step.is_some_and(|it| it < LONGEST_FRAME)
     }
 
     /// If `time` is the latest so far, returns what [`OtherClock::read`] makes of it.
@@ -397,9 +498,8 @@ impl Track {
         let micros = |ticks: i64| ticks.wrapping_mul(100) / 9;
         let step = Some(time.ticks_after(self.latest)).filter(|&it| it > 0)?;
         // One stray timestamp must not make all the rest of a backlog pass for new.
-        let is_moving = self.last_step.is_some_and(|it| it < LONGEST_FRAME);
-        let leaps_out =
-            is_moving && self.clock.lag().min(TimeDelta::micros(micros(step))) > DOUBTFUL_LEAP;
+        let leaps_out = self.is_moving()
+            && self.clock.lag().min(TimeDelta::micros(micros(step))) > DOUBTFUL_LEAP;
         self.has_doubted = leaps_out && !self.has_doubted;
         if self.has_doubted {
             return None;
@@ -409,6 +509,7 @@ impl Track {
         let waited = now - std::mem::replace(&mut self.latest_came, now);
         let is_same_writer =
             |usual| usual < DOUBTFUL_LEAP && (keeps_lag || waited < usual + CHANGE_OF_WRITER);
+        self.gain += (step - waited - lag).max(TimeDelta::ZERO);
         // An encoder that drops its backlog skips to the present. A jump beyond that shows nothing of the lag.
         let has_jumped = lag.min(step - waited - lag) > DOUBTFUL_LEAP;
         if self.last_step.replace(step).is_some_and(is_same_writer) && has_jumped {

@@ -1,6 +1,6 @@
 //! Knows an encoder that connects again with its backlog, by timestamps that go on. See journal 2601.
 
-use swarmcast_media::{MediaTime, WORRYING_LAG};
+use swarmcast_media::{MediaTime, Splitter, WORRYING_LAG};
 use swarmcast_proto::{Instant, TimeDelta};
 
 /// It may go back this far, to begin at a keyframe.
@@ -20,6 +20,13 @@ pub struct Parting {
 }
 
 impl Parting {
+    /// That of a `stream` whose end came then, and whose timestamps began at about zero.
+    pub fn of_saved(stream: &[u8], made: Instant) -> Option<Self> {
+        let pieces = Splitter::default().push(made, stream).ok()?;
+        let time = *pieces.iter().flat_map(|it| &it.decode_times).next_back()?;
+        Some(Self { time, made, length: TimeDelta::millis(time.ticks() / 90) })
+    }
+
     /// How late the next connection's first picture is, if this `step` to it goes on and it is plainly late.
     pub fn lag_of_sequel(&self, now: Instant, step: TimeDelta) -> Option<TimeDelta> {
         let goes_on = step + LONGEST_GROUP > TimeDelta::ZERO && self.length + step > SAME_START;

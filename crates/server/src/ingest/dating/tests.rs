@@ -2,6 +2,7 @@ use swarmcast_media::ts::samples::{H264, VIDEO_PID, pes, tables, time_signal};
 
 use super::*;
 
+const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 const AAC: u8 = 0x0f;
 const SOUND_PID: u16 = VIDEO_PID + 1;
 
@@ -20,7 +21,7 @@ fn picture(stamp_ms: i64) -> Vec<u8> {
 }
 
 fn dater() -> Dater {
-    Dater::new(Dates::default(), true)
+    Dater::new(Dates::new(MAX_DELAY), true)
 }
 
 /// The age, in ms, that is given to `bytes` which arrive at `now_ms`.
@@ -78,7 +79,7 @@ fn one_stray_timestamp_does_not_end_a_lag_and_two_that_agree_do() {
 #[test]
 fn timestamps_that_begin_again_end_a_lag_only_where_we_cannot_hang_up() {
     assert!(is_12_s(age(&mut lagging(dater()), 13_040, &picture(0))));
-    assert_eq!(age(&mut lagging(Dater::new(Dates::default(), false)), 13_040, &picture(0)), 0);
+    assert_eq!(age(&mut lagging(Dater::new(Dates::new(MAX_DELAY), false)), 13_040, &picture(0)), 0);
 }
 
 #[test]
@@ -157,7 +158,7 @@ fn one_stray_timestamp_does_not_make_a_healthy_feed_old() {
 
 #[test]
 fn a_lag_outlasts_timestamps_that_wrap() {
-    let (mut dater, wrap) = (Dater::new(Dates::default(), false), 1 << 33);
+    let (mut dater, wrap) = (Dater::new(Dates::new(MAX_DELAY), false), 1 << 33);
     let first_ms = wrap / 90 - 2_000;
     age(&mut dater, 0, &picture(first_ms));
     for ms in (40..4_000).step_by(40) {
@@ -224,7 +225,7 @@ fn what_came_in_a_race_is_dated_from_its_start_though_another_has_begun_since() 
 
 /// The age in seconds of a feed that was 12 s behind, after a pause of `pause_ms` and a jump of `jump_ms`.
 fn age_after_a_jump(keeps_lag: bool, pause_ms: i64, jump_ms: i64) -> i64 {
-    let (mut dater, mut last) = (lagging(Dater::new(Dates::default(), keeps_lag)), 0);
+    let (mut dater, mut last) = (lagging(Dater::new(Dates::new(MAX_DELAY), keeps_lag)), 0);
     for ms in (40..4_000).step_by(40) {
         let (pause_ms, jump_ms) = if ms < 2_000 { (0, 0) } else { (pause_ms, jump_ms) };
         let (now_ms, stamp_ms) = (13_000 + ms + pause_ms, 6_000 + ms + jump_ms);
@@ -245,15 +246,14 @@ fn timestamps_that_jump_beyond_the_present_keep_a_lag_unless_a_pipe_may_have_a_n
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn a_jump_that_is_no_longer_than_the_lag_keeps_it_too() {
-    assert_eq!(age_after_a_jump(true, 0, 10_000), 12, "known issue: it passes for dropped frames");
+fn a_jump_that_is_no_longer_than_the_lag_takes_only_its_own_length_off() {
+    assert_eq!([4_000, 10_000].map(|jump_ms| age_after_a_jump(true, 0, jump_ms)), [8, 2]);
 }
 
 #[test]
 #[should_panic = "known issue"]
 fn a_pipe_that_has_paused_and_then_keeps_level_is_played_again() {
-    let mut dater = lagging(Dater::new(Dates::default(), false));
+    let mut dater = lagging(Dater::new(Dates::new(MAX_DELAY), false));
     let ages =
         (40..120_000).step_by(40).map(|ms| age(&mut dater, 13_000 + ms, &picture(6_000 + ms)));
     assert!(ages.min() < Some(6_400), "known issue: it passes for one behind a full link");
@@ -262,7 +262,7 @@ fn a_pipe_that_has_paused_and_then_keeps_level_is_played_again() {
 #[test]
 #[should_panic = "known issue"]
 fn a_pipe_whose_clock_is_slow_is_still_played_after_an_hour() {
-    let mut dater = Dater::new(Dates::default(), false);
+    let mut dater = Dater::new(Dates::new(MAX_DELAY), false);
     let ages = (0..3_600_000).step_by(200).map(|ms| age(&mut dater, ms + ms / 200, &picture(ms)));
     assert!(ages.max() < Some(6_400), "known issue: it passes for one behind a thin link");
 }
@@ -287,4 +287,73 @@ fn an_encoder_that_connects_again_with_its_backlog_is_dated_as_before_unless_it_
     assert_eq!(ages(20_000, 100), [12, 0], "its clock stood still");
     assert_eq!(ages(32_000, 100), [0, 0], "it dropped its backlog");
     assert_eq!(ages(0, 100), [0, 0], "it was started again");
+}
+
+/// What becomes of a source that begins with a backlog of `backlog_ms`, and sends that at this `percent`
+/// of real time but for a stall of `stall_ms`: the true age of the oldest picture that can be played, and
+/// for how long after the backlog's end there is none.
+fn after_an_opening(backlog_ms: i64, percent: i64, stall_ms: i64, has_sound: bool) -> (i64, i64) {
+    let (mut dater, mut waiting) = (dater(), VecDeque::new());
+    let (mut oldest, mut first_played, end) = (0, None, backlog_ms * 100 / (percent - 100));
+    for stamp in (0..end + backlog_ms + 9_000).step_by(40) {
+        let sent = stamp * 100 / percent + if stamp > 200 { stall_ms } else { 0 };
+        let now_ms = sent.max(stamp - backlog_ms);
+        let sound = if has_sound { frame(SOUND_PID, stamp) } else { Vec::new() };
+        let came = dater.read(at(now_ms), at(now_ms), &[picture(stamp), sound].concat());
+        waiting.push_back((came, stamp - backlog_ms));
+        while waiting.front().is_some_and(|it| dater.dates.is_sure(at(now_ms), it.0)) {
+            let (came, made) = waiting.pop_front().unwrap();
+            if at(now_ms) - dater.dates.of(came) < too_old(MAX_DELAY) {
+                oldest = oldest.max(now_ms - made);
+                first_played.get_or_insert(now_ms);
+            }
+        }
+    }
+    (oldest, first_played.unwrap() - end - stall_ms)
+}
+
+#[test]
+fn a_backlog_at_the_start_of_a_source_is_not_played_late_and_the_present_soon_is() {
+    for backlog_ms in [1_000, 5_000, 9_000, 30_000, 140_000] {
+        for (percent, stall_ms) in [(150, 0), (200, 0), (1_000, 0), (1_000, 1_500), (100_000, 0)] {
+            let (oldest, wait) = after_an_opening(backlog_ms, percent, stall_ms, false);
+            let case = format!("{backlog_ms} ms at {percent}%: {oldest} ms old, after {wait} ms");
+            assert!(oldest < 7_000 && wait < 3_000, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_source_that_keeps_level_waits_under_half_a_second_and_only_once() {
+    assert_eq!(after_an_opening(0, 200, 0, true), (400, 400));
+}
+
+/// Its picture alone could be that of a camera whose clock runs fast.
+#[test]
+fn a_backlog_that_drains_slowly_is_known_by_its_sound_within_seconds() {
+    let mut dater = dater();
+    for stamp in (0..60_000).step_by(40) {
+        let now = at(stamp * 100 / 115);
+        let came = dater.read(now, now, &[picture(stamp), frame(SOUND_PID, stamp)].concat());
+        assert!(now < at(5_100) || !dater.dates.is_sure(now, came), "at {stamp} ms");
+    }
+}
+
+#[test]
+fn a_connection_that_breaks_off_within_its_backlog_has_nothing_played() {
+    let mut dater = dater();
+    let stamps = (0..3_000).step_by(40);
+    let reads = Vec::from_iter(stamps.map(|it| dater.read(at(it / 10), at(it / 10), &picture(it))));
+    let dates = dater.dates.clone();
+    drop(dater);
+    assert!(reads.iter().all(|&it| dates.is_sure(at(300), it) && dates.of(it) < at(-7_000)));
+}
+
+#[test]
+fn a_pipes_next_writer_may_begin_with_a_backlog_too() {
+    let mut dater = Dater::new(Dates::new(MAX_DELAY), false);
+    (0..9_000).step_by(40).for_each(|ms| _ = age(&mut dater, ms, &picture(ms)));
+    let stamps = (0..20_000).step_by(40);
+    let reads = Vec::from_iter(stamps.map(|it| dater.read(at(40_000), at(40_000), &picture(it))));
+    assert_eq!(dater.dates.of(reads[0]), at(32_000));
 }

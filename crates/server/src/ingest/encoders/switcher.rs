@@ -343,6 +343,7 @@ impl Switcher {
             aired_until: aired.unwrap_or(Instant::LONG_AGO),
             is_return: next.is_return_of(last),
             is_measured: measured.is_some() || aired.is_none(),
+            is_level: next.reserve.timeline.is_level(now),
         };
         let takeover = Some((last.reserve.end_at(end), joint));
         let may_leave_gap = !can_wait || measured.is_none();

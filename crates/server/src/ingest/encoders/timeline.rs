@@ -20,6 +20,7 @@ pub const REORDERING: TimeDelta = TimeDelta::millis(200);
 
 #[derive(Default)]
 pub struct Timeline {
+    began: Option<Instant>,
     latest: Option<Frame>,
     clock: OtherClock,
     /// Since the timestamps last jumped, each with its position.
@@ -51,6 +52,7 @@ impl Timeline {
             self.has_jumped |= step < TimeDelta::ZERO || step > waited + self.clock.lag() + JUMP;
             last.position + if step < TimeDelta::ZERO { waited } else { step }
         });
+        self.began.get_or_insert(now);
         self.clock.read(now, position.as_micros());
         self.latest = Some(Frame { time, position, came: now });
         position
@@ -85,6 +87,11 @@ impl Timeline {
     /// How late its latest frame came.
     pub fn lag(&self) -> TimeDelta {
         self.clock.lag()
+    }
+
+    /// Whether it has been watched for long enough, and is not gaining on our clock.
+    pub fn is_level(&self, now: Instant) -> bool {
+        self.began.is_some_and(|it| now - it > TimeDelta::secs(1)) && !self.clock.is_racing(now)
     }
 
     /// It may have brought a `lag` from an earlier connection, which this one's timestamps do not show.

@@ -1,5 +1,6 @@
 //! What inputs and the log hand to the writer, and what it has to tell the operator.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -50,6 +51,7 @@ pub(super) struct Shared {
     pub queue: Mutex<Queue>,
     pub has_room: Condvar,
     pub news: Mutex<News>,
+    pub data: PathBuf,
     /// The size of the disk, if it says.
     pub disk_bytes: Option<u64>,
 }

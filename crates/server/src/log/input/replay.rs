@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use super::record::{Content, Record, SentAs};
 use super::{reserves_of, segments_of};
-use crate::log::disk::Folder;
+use crate::log::disk::{Disk, Folder};
+use crate::log::frame::{Piece, pieces};
 use crate::log::walk::{Step, walk};
 use crate::log::{Finding, Flaw, LogError};
 
@@ -27,6 +28,27 @@ pub enum InputFinding {
 pub fn first_record_from(input: &Folder, segment: u64) -> Option<Record> {
     let mut segments = (segment..).take_while(|&it| input.path_of(it).exists());
     segments.find_map(|it| input.first_in(it, Record::decode))
+}
+
+/// What the newest segment has of the last session of this `input`, from where a reader can begin, and
+/// when the end of that came.
+pub(super) fn last_saved(data: &Path, input: u8) -> Option<(Vec<u8>, Duration)> {
+    let folder = segments_of(data);
+    let segment = folder.read(folder.list().ok()?.last()?.0).ok()?;
+    let records = pieces(&segment).filter_map(|it| match it {
+        Piece::Record(record) => Record::decode(record),
+        _ => None,
+    });
+    let records =
+        Vec::from_iter(records.filter(|it| it.session.input == input && !it.bytes().is_empty()));
+    let last = records.last()?;
+    let mut session = records.iter().filter(|it| it.session == last.session);
+    let mut stream = session.find_map(|it| match &it.content {
+        Content::Bytes { headers: Some(headers), bytes } => Some([&headers[..], bytes].concat()),
+        _ => None,
+    })?;
+    session.for_each(|it| stream.extend(it.bytes()));
+    Some((stream, last.time))
 }
 
 /// Shows `visit` all the input that is saved in the folder `data`, oldest first, until it fails.

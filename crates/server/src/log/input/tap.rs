@@ -61,6 +61,12 @@ impl InputTap {
         self.log_segment > 0
     }
 
+    /// The end of what an earlier run saved of this `input`, as a stream, and how long ago that came.
+    pub fn last_saved(&self, input: u8) -> Option<(Vec<u8>, Duration)> {
+        let (stream, time) = super::replay::last_saved(&self.shared.data, input)?;
+        Some((stream, clock::wall().checked_sub(time)?))
+    }
+
     /// The log has something that no input has, such as subtitles, so it must not be trimmed.
     pub fn keep_log(&self) {
         self.shared.queue.lock().keeps_log = true;

@@ -35,7 +35,7 @@ impl WriterThread {
     /// This run of the log will begin at `log_segment`.
     pub fn start(data: PathBuf, space: Arc<Mutex<Space>>, log_segment: u64) -> (Self, InputTap) {
         let disk_bytes = Capacity::of(&data).ok().flatten().map(|it| it.total);
-        let shared = Arc::new(Shared { disk_bytes, ..Shared::default() });
+        let shared = Arc::new(Shared { disk_bytes, data: data.clone(), ..Shared::default() });
         shared.news.lock().notices.extend(Forecaster::at_start(&mut space.lock()));
         let segment_bytes = space.lock().segment_bytes();
         let tap = InputTap { shared: shared.clone(), log_segment };

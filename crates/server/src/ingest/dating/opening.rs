@@ -1,0 +1,88 @@
+//! Waits for a new source's timestamps to keep level with our clock. See journal 4050.
+//!
+//! Any source may begin with a backlog, whose first frame looks as new as a live one. Only the frames
+//! that follow show its age: whatever they gain on our clock, all before them were older than they seemed.
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+/// A source has shown its clock once it has not surged for this long...
+const LEAST_PATIENCE: TimeDelta = TimeDelta::millis(400);
+/// ...or for this share of all that it has gained, since a long backlog is likelier to meet a stall.
+const PATIENCE_IN_GAINS: f64 = 0.25;
+/// It is waited for no longer than this, even if it is silent or falls behind.
+const MOST_PATIENCE: TimeDelta = TimeDelta::secs(2);
+/// A surge is a gain beyond this share of the time. It covers 30 frames a second stamped as 25...
+const FASTEST_CLOCK: f64 = 0.22;
+/// ...and this, which is the jitter of a frame or so.
+const TOLERANCE: TimeDelta = TimeDelta::millis(60);
+/// A reading that is this much later than its best is of a link that has stalled, and shows nothing.
+const STALL: TimeDelta = TimeDelta::millis(300);
+/// A surge that begins after this is news of our own clock, which `OtherClock` deals with.
+const LENGTH: TimeDelta = TimeDelta::secs(5);
+
+/// What a source's timestamps show, after a read.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    /// All that they have gained on our clock.
+    pub gain: TimeDelta,
+    pub lag: TimeDelta,
+    /// Picture and sound have both been gaining from the start, however slowly. No clock of sound runs so fast.
+    pub is_draining: bool,
+}
+
+/// The first seconds of one source.
+pub struct Opening {
+    /// No viewer plays what is this old.
+    max_delay: TimeDelta,
+    began: Instant,
+    gain: TimeDelta,
+    /// When it last surged, and its gain by then.
+    surged: Instant,
+    surged_to: TimeDelta,
+    least_lag: TimeDelta,
+    stalled: Instant,
+    /// Its video has no date before this, unless a later reading says so.
+    pub unsure_until: Instant,
+}
+
+impl Opening {
+    /// One that `is_level` already is not waited for, unless it surges.
+    pub fn new(now: Instant, lag: TimeDelta, max_delay: TimeDelta, is_level: bool) -> Self {
+        Self {
+            max_delay,
+            began: now,
+            gain: TimeDelta::ZERO,
+            surged: now,
+            surged_to: TimeDelta::ZERO,
+            least_lag: lag,
+            stalled: now,
+            unsure_until: if is_level { now } else { now + MOST_PATIENCE },
+        }
+    }
+
+    pub fn gain(&self) -> TimeDelta {
+        self.gain
+    }
+
+    /// Returns how much older than it seemed all the source's earlier video has turned out to be.
+    pub fn read(&mut self, now: Instant, Reading { gain, lag, is_draining }: Reading) -> TimeDelta {
+        let gain = gain.max(self.gain);
+        let mut older_by = gain - std::mem::replace(&mut self.gain, gain);
+        let is_early = now - self.began < LENGTH;
+        let is_surge =
+            gain - self.surged_to > (now - self.surged).scaled(FASTEST_CLOCK) + TOLERANCE;
+        if (is_surge && (is_early || now < self.unsure_until)) || (is_draining && !is_early) {
+            (self.surged, self.surged_to, self.unsure_until) = (now, gain, now + MOST_PATIENCE);
+            // Viewers must skip in any case. Any who began within the backlog would stay that far behind.
+            older_by = if gain >= self.max_delay { gain } else { older_by };
+        }
+        self.least_lag = self.least_lag.min(lag);
+        let patience = gain.scaled(PATIENCE_IN_GAINS).max(LEAST_PATIENCE);
+        if lag >= self.least_lag + STALL {
+            self.stalled = now;
+        } else if now - self.surged.max(self.stalled) >= patience {
+            self.unsure_until = self.unsure_until.min(now);
+        }
+        if is_early || now < self.unsure_until { older_by } else { TimeDelta::ZERO }
+    }
+}
