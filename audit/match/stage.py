@@ -172,6 +172,7 @@ class Match(Broadcast):
         program = (self.programs.ours, self.programs.other)[side]
         # An older release has no such flag, and needs none.
         usage = subprocess.check_output([program, "origin", "--help"], text=True)
+        flags += ["--input-delay", "0"] * ("--input-delay" in usage)
         flags += ["--trust-input-network"] * ("--trust-input-network" in usage)
         folder = self.folder / f"origin{len(self.origins)}"
         self.pair[side] = Origin(program, self.studios[side], CAP_KBPS, folder, disk, data, flags)

@@ -241,6 +241,7 @@ class Cluster:
                 )
                 fcntl.fcntl(life.pipes[-1].fd, 1031, 1 << 20)
                 argv += ["--input", f"{WORK}/{name}.in{n}"]
+            argv += ["--input-delay", "0"] * (len(t.rates) > 1)
             argv += (
                 []
                 if not t.standby

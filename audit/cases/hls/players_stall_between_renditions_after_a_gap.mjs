@@ -22,7 +22,7 @@ function upsets({ sightings }) {
 
 async function trial(name, port, hasGap) {
   const inputs = [0, 1].flatMap((nth) => ["--input", `udp://127.0.0.1:${port + nth}`]);
-  const origin = await Origin.start(["--hls", "--rewind", "1h", "--cap", "100Mbit", ...inputs]);
+  const origin = await Origin.start(["--hls", "--rewind", "1h", "--cap", "100Mbit", "--input-delay", "0", ...inputs]);
   await sleep(1000);
   const began = Date.now();
   for (const [nth, frames] of clips.entries()) {

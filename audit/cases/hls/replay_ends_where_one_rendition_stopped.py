@@ -30,7 +30,7 @@ BEST, LOWER = clip(40), clip(40, "lower", kbit=150, size="128x72")
 
 def trial(name, seconds):
     site = Site(name, "--rewind 1h --end-after 2", pair=False, edge=False)
-    site.start("A", f"--input udp://{site.ip['A']}:9001")
+    site.start("A", f"--input udp://{site.ip['A']}:9001 --input-delay 0")
     BOX.watch(name, Path(site.data("A"), "link").read_text().strip())
     Feed(BEST[: seconds * FPS], site.inputs())
     Feed(LOWER, site.inputs(9001))

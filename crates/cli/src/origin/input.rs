@@ -57,6 +57,10 @@ pub struct Args {
     /// one for each rendition, in order [default: what the encoder says, or else what is measured]
     #[arg(long, value_name = "RATES", value_parser = parse_rate, value_delimiter = ',')]
     pub bitrate: Vec<Rate>,
+    /// How many seconds each of several live inputs is behind the promptest, such as 0,1.5, or 0 if one
+    /// encoder makes them all [default: offer each only once its sound or its pictures show that]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_delay, value_delimiter = ',')]
+    input_delay: Vec<TimeDelta>,
     /// The SRT passphrase or RTMP stream key. A standby's SRT passphrase is this followed by
     /// "-standby" [default: $SWARMCAST_INPUT_KEY, or else a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
@@ -196,6 +200,11 @@ impl Scheme {
     }
 }
 
+fn parse_delay(text: &str) -> Result<TimeDelta, &'static str> {
+    let seconds = text.trim().parse::<f64>().ok().filter(|it| (0.0..=8.0).contains(it));
+    seconds.map(TimeDelta::from_secs_f64).ok_or("give 0 to 8 seconds for each input, such as 0,1.5")
+}
+
 pub fn parse_source(text: &str) -> Result<Source, &'static str> {
     let Some((scheme, rest)) = text.split_once("://") else { return Ok(Source::Path(text.into())) };
     let scheme = match scheme {
@@ -280,6 +289,7 @@ pub fn start(
         anyhow!("cannot use {}: {error}; delete it to play from the beginning", schedule.display())
     })?;
     args.encoders.configure(&mut ingest, max_delay);
+    ingest.declare_delays(args.input_delay.clone());
     for (language, path) in &args.subtitles {
         let added = ingest.add_subtitles(language, path);
         added.map_err(|error| {
@@ -349,6 +359,10 @@ fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
     args.encoders.check(&args.input)?;
+    ensure!(
+        args.input_delay.len() <= args.input.len(),
+        "--input-delay has more values than there are inputs; check --input"
+    );
     ensure!(
         args.input.len().max(args.ladder.len()) <= MAX_RENDITIONS,
         "there can be {MAX_RENDITIONS} renditions at most; check --input and --ladder"

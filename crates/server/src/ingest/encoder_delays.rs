@@ -2,7 +2,8 @@
 //!
 //! Viewers change rendition by dates, so a picture must have the same date in all, and be signed at about
 //! the same time. Timestamps do not show whether one encoder has more delay or was only started later.
-//! Sound that both have copied does, and so may the sizes of their frames.
+//! Sound that both have copied does, and so may the sizes of their frames. A rendition that neither those
+//! nor the operator have lined up with the others is not offered.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,6 +23,8 @@ const LEAST_SOUNDS: usize = 8;
 
 #[derive(Default)]
 pub struct EncoderDelays {
+    /// The operator's word on each rendition's delay, if there is any. It is zero for those not named.
+    pub declared: Vec<TimeDelta>,
     /// By rendition.
     encoders: BTreeMap<u8, Encoder>,
     /// Likewise: the parts that wait for a slower encoder's, each with when it is due.
@@ -40,6 +43,12 @@ struct Encoder {
     delay: TimeDelta,
     /// The date that its last part was given, and when.
     last: Option<(Instant, Instant)>,
+    /// When its first part came.
+    began: Option<Instant>,
+    /// Its dates agree with those of all that are offered.
+    is_lined_up: bool,
+    /// It has also had a keyframe since.
+    is_offered: bool,
 }
 
 impl EncoderDelays {
@@ -60,6 +69,26 @@ impl EncoderDelays {
         queue.pop_front().map(|(_, part)| part)
     }
 
+    /// The renditions that have been coming for some seconds, and are not offered.
+    pub fn left_out(&self, now: Instant) -> impl Iterator<Item = u8> {
+        let is_left_out = move |it: &Encoder| {
+            !it.is_lined_up && it.is_live(now) && it.began.is_some_and(|it| now - it > WORRYING_LAG)
+        };
+        self.encoders.iter().filter(move |(_, it)| is_left_out(it)).map(|(&rendition, _)| rendition)
+    }
+
+    /// Whether the others are to be lined up with `own`, since none has been offered for as long as any
+    /// feed can lag. The first rendition has the first turn.
+    fn may_lead(&self, now: Instant, rendition: u8, own: &Encoder) -> bool {
+        let is_lately_offered = |it: &Encoder| {
+            it.is_lined_up && it.last.is_some_and(|(_, at)| now - at < UNKNOWN_FEED_LAG)
+        };
+        let has_waited = own.began.is_some_and(|it| now - it >= MEASURING_INTERVAL);
+        !self.encoders.values().any(is_lately_offered)
+            && !self.encoders.range(..rendition).any(|(_, it)| it.is_live(now))
+            && (rendition == 0 || has_waited)
+    }
+
     fn hold(
         &mut self,
         now: Instant,
@@ -75,23 +104,45 @@ impl EncoderDelays {
         own.sounds.drain(..own.sounds.len().saturating_sub(KEPT));
         if now - *own.measured.get_or_insert(now) >= MEASURING_INTERVAL {
             own.measured = Some(now);
-            let most = self.encoders.values().filter_map(|other| own.lag_behind(other)).max();
+            let mut most = None;
+            for other in self.encoders.values() {
+                let lag = own.lag_behind(other);
+                own.is_lined_up |= lag.is_some() && other.is_lined_up;
+                most = most.max(lag);
+            }
             own.delay = most.filter(|&it| it > own.delay + RESOLUTION).unwrap_or(own.delay);
         }
+        own.began.get_or_insert(now);
+        if !self.declared.is_empty() {
+            let declared = self.declared.get(usize::from(part.rendition)).copied();
+            (own.delay, own.is_lined_up) = (own.delay.max(declared.unwrap_or_default()), true);
+        } else if !own.is_lined_up && self.may_lead(now, part.rendition, &own) {
+            self.encoders
+                .values_mut()
+                .for_each(|it| (it.is_lined_up, it.is_offered) = (false, false));
+            own.is_lined_up = true;
+        }
+        let last = own.last.filter(|_| own.is_offered).map_or(Instant::LONG_AGO, |(date, _)| date);
+        own.is_offered |= own.is_lined_up && (part.keyframe || own.last.is_none());
         // Dates never go back, so they stand still while a new delay is taken off.
-        part.came = own.last.map_or(came, |(last, _)| last.max(came - own.delay).min(came));
+        part.came = last.max(came - own.delay).min(came);
         own.last = Some((part.came, now));
-        let is_live = |it: &&Encoder| it.last.is_some_and(|(_, at)| now - at < WORRYING_LAG);
+        let is_live = |it: &&Encoder| it.is_live(now);
         // To wait for one that is further behind would leave every viewer too little time.
         let delays = self.encoders.values().filter(is_live).map(|it| it.delay);
         let slowest = delays.filter(|&it| it <= WORRYING_LAG).max().unwrap_or_default();
         let due = came.min(now) + (slowest - own.delay).max(TimeDelta::ZERO);
-        self.encoders.insert(part.rendition, own);
-        self.held.entry(part.rendition).or_default().push_back((due, part));
+        let (rendition, is_offered) = (part.rendition, own.is_offered);
+        self.encoders.insert(rendition, own);
+        self.held.entry(rendition).or_default().extend(is_offered.then_some((due, part)));
     }
 }
 
 impl Encoder {
+    fn is_live(&self, now: Instant) -> bool {
+        self.last.is_some_and(|(_, at)| now - at < WORRYING_LAG)
+    }
+
     /// A longer one than any feed has is of a clip that has been played again.
     fn lag_behind(&self, other: &Self) -> Option<TimeDelta> {
         let by_sizes = || lag_by_sizes(self.sizes.iter().copied(), other.sizes.iter().copied());
@@ -133,7 +184,16 @@ mod tests {
     /// By how many ms two renditions differ in the date of one picture, and in when it is handed on, if
     /// the second comes `frames_late`.
     fn differences_ms(frames_late: u32, likeness: Likeness) -> [i64; 2] {
-        let (mut delays, mut out) = (EncoderDelays::default(), [Vec::new(), Vec::new()]);
+        offered_differences_ms(EncoderDelays::default(), frames_late, likeness).unwrap()
+    }
+
+    /// The same, unless the second is never offered.
+    fn offered_differences_ms(
+        mut delays: EncoderDelays,
+        frames_late: u32,
+        likeness: Likeness,
+    ) -> Option<[i64; 2]> {
+        let mut out = [Vec::new(), Vec::new()];
         for tick in 0..700_u32 {
             let came = Instant::ZERO + TimeDelta::millis(40 * i64::from(tick));
             for (rendition, number) in
@@ -148,22 +208,28 @@ mod tests {
                 let sizes = vec![Some((20 + usize::from(detail)) << (4 - rendition))];
                 let sound =
                     if likeness == Likeness::Sound || number < 2 { bytes.clone() } else { vec![] };
-                let (time, (keyframe, frames, start, duration)) =
-                    (MediaTime::from_ticks(0), Default::default());
+                let (time, keyframe, (frames, start, duration)) =
+                    (MediaTime::from_ticks(0), number % 50 == 0, Default::default());
                 let part = Part { rendition, came, time, bytes, keyframe, frames, start, duration };
                 delays.hold(came, part, sizes, Some(sound));
             }
             while let Some(part) = delays.pop(came) {
-                out[usize::from(part.rendition)].push((part.bytes, [part.came, came]));
+                let number = u32::from_be_bytes(part.bytes.try_into().unwrap());
+                out[usize::from(part.rendition)].push((number, [part.came, came]));
             }
         }
+        assert_eq!(out[0][0].0, 0);
+        assert_eq!(
+            delays.left_out(Instant::ZERO + TimeDelta::secs(28)).count(),
+            usize::from(out[1].is_empty())
+        );
         for parts in &out {
-            assert!(
-                (0_u32..).zip(parts).all(|(number, (bytes, _))| *bytes == number.to_be_bytes())
-            );
+            let first = parts.first()?.0;
+            assert!(first % 50 == 0 && (first..).zip(parts).all(|(number, it)| it.0 == number));
             assert!(parts.is_sorted_by_key(|(_, [date, _])| *date));
         }
-        [0, 1].map(|nth| (out[1][500].1[nth] - out[0][500].1[nth]).as_millis())
+        let [first, second] = out.map(|it| it.into_iter().find(|it| it.0 == 500).unwrap().1);
+        Some([0, 1].map(|nth| (second[nth] - first[nth]).as_millis()))
     }
 
     #[test]
@@ -179,12 +245,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
-    fn renditions_are_lined_up_though_neither_sound_nor_sizes_show_their_delays() {
-        assert_eq!(
-            differences_ms(50, Likeness::Nothing),
-            [0; 2],
-            "known issue: they go by arrival"
-        );
+    fn a_rendition_that_nothing_lines_up_is_offered_only_if_its_delay_is_declared() {
+        let with = |declared| {
+            let delays = EncoderDelays { declared, ..EncoderDelays::default() };
+            offered_differences_ms(delays, 50, Likeness::Nothing)
+        };
+        assert_eq!(with(vec![]), None);
+        assert_eq!(with(vec![TimeDelta::ZERO, TimeDelta::secs(2)]), Some([0; 2]));
     }
 }

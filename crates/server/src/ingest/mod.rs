@@ -198,6 +198,11 @@ impl IngestBuilder {
         self.limits.max_feed_lag = lag;
     }
 
+    /// Says how much delay each of several inputs has, in order, so that all are offered from the start.
+    pub fn declare_delays(&mut self, delays: Vec<TimeDelta>) {
+        self.ingest.delays.declared = delays;
+    }
+
     /// Keeps at `path` when each file went on air, and resumes one that did in an earlier run.
     /// Call it with all the `files`, before opening any input.
     pub fn keep_schedule(&mut self, path: &Path, files: &[Metadata]) -> io::Result<()> {
@@ -533,6 +538,13 @@ impl Ingest {
             return Ok(Some(part));
         }
         self.delays.push(clock::now(), part, is_of_new_source);
+        if let Some(rendition) = self.delays.left_out(clock::now()).next() {
+            let text = format!(
+                "Rendition {rendition} is only recorded, since nothing shows its delay beside the others. \
+                 Give --input-delay, which is 0 if one encoder makes them all."
+            );
+            self.operator.warn("rendition_not_lined_up", text);
+        }
         Ok(None)
     }
 
