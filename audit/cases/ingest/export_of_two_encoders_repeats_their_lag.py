@@ -1,11 +1,9 @@
-"""`export` of two encoders' folders repeats the lag between them, though the origins measured it and viewers saw no
-repeat.
+"""`export` of two encoders' folders repeats the lag between them within a file, though the folders have no such repeat.
 
-It names the place, as P132 asks, but the folders have no such repeat. The standby's encoder has 4 s more delay, and the
-origin is killed at 25 s. In the control they are level.
+The standby's encoder has 4 s more delay, and the origin is killed at 25 s. In the control they are level.
 """
 
-from _camera import AAC, Verdict, begin, clip, exported, pair, sandbox, together
+from _camera import AAC, Verdict, begin, clip, pair, pictures, sandbox, together
 
 box = begin()
 GRAIN = ",geq=lum='lum(X\\,Y)+(random(0)-0.5)*40*mod(abs(sin(N*12.9898))*43758.5\\,1)':cb=128:cr=128"
@@ -23,12 +21,13 @@ def run(name, delay):
     first.until(25)
     box.stop(first.origin)
     first.until(37)
-    played, (found, said) = viewer.judge(), exported(first, "all.ts", second.name)
-    return Verdict(found), f"{name}:\n  played {played}\n  exported {Verdict(found)}\n  {said}"
+    played, (file, said) = viewer.judge(), first.export("all.ts", second.name)
+    files = [Verdict(pictures(it)) for it in (file, file.replace(".ts", "-2.ts"))]
+    print(f"{name}:\n  played {played}\n  exported {[str(it) for it in files]}\n  {said}")
+    return sum(it.repeated for it in files), len(set(range(750)).difference(*(it.numbers for it in files)))
 
 
 control, trigger = together((run, "level", 0), (run, "delayed", 4))
-print(control[1], trigger[1], sep="\n")
-if control[0].repeated > 12 or min(max(it[0].numbers, default=0) for it in (control, trigger)) < 750:
+if any(control):
     sandbox.failed("the control is not sound")
-sandbox.verdict(trigger[0].repeated > 12, f"the export has {trigger[0].repeated} pictures twice")
+sandbox.verdict(any(trigger), f"the export has {trigger[0]} pictures twice in one file, and lacks {trigger[1]}")

@@ -1,6 +1,7 @@
 """Each origin has an encoder, and the venue's uplink slows for both. The first origin is killed; the uplink recovers.
 The joined export repeats seconds at the change, and puts the match's start in a second file (P10, P132).
 Control: no slow uplink."""
+import glob
 import os
 import subprocess as sp
 import sys
@@ -33,12 +34,15 @@ def run(share: float) -> int:
         out = box.path(f"x{a.name}-{nth}")
         command = [os.path.abspath(program), "export", a.name, b.name, "--output", out + ".ts"]
         done = sp.run(command, cwd=box.folder, capture_output=True, text=True)
-        found.append(Verdict(pictures(out + ".ts")))
-        print(f"uplink at {share:.0%}, {program}: {found[-1]}\n  exit {done.returncode}: {done.stderr.strip()}")
-    return found[0].repeated
+        files = [Verdict(pictures(it)) for it in sorted(glob.glob(out + "*.ts"), reverse=True)]
+        missing = set(range(40 * FPS)).difference(*(it.numbers for it in files))
+        found.append(sum(it.repeated for it in files) + len(missing))
+        print(f"uplink at {share:.0%}, {program}: {[str(it) for it in files]}")
+        print(f"  exit {done.returncode}: {done.stderr.strip()}")
+    return found[0]
 
 
 control, *faults = together(*[(run, it) for it in (1, 0.6, 0.5, 0.4, 0.3)])
 if control > 5:
     sandbox.failed("the control repeats")
-sandbox.verdict(max(faults) > 1.5 * FPS, f"the export has up to {max(faults)} pictures twice")
+sandbox.verdict(max(faults) > 1.5 * FPS, f"the export has up to {max(faults)} pictures twice in one file, or in none")

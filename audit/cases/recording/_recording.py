@@ -57,7 +57,7 @@ def sums(name, options):
 
 def pictures(name):
     """A checksum of each decoded picture."""
-    return sums(name, "-map 0:v:0 -fps_mode passthrough")
+    return sums(name, "-map 0:v:0 -fps_mode passthrough -autoscale 0")
 
 
 def sounds(name):
@@ -198,6 +198,13 @@ def export(output, *arguments):
     """Returns its status, and what it said."""
     done = run("export", *arguments, "--output", output, text=True)
     return done.returncode, " | ".join(done.stderr.splitlines())
+
+
+def files_of(output):
+    """All the files of an export, in order, but for those of reserves and copied logs."""
+    stem, extension = os.path.splitext(output)
+    later = (f"{stem}-{nth}{extension}" for nth in itertools.count(2))
+    return [output, *itertools.takewhile(lambda it: os.path.exists(path(it)), later)]
 
 
 def verify(name):

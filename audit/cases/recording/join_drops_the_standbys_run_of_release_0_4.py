@@ -18,6 +18,7 @@ from _recording import (
     export,
     failed,
     files,
+    files_of,
     footage,
     frames_of,
     path,
@@ -49,7 +50,7 @@ for nth, (tag, delay) in enumerate((("control", 0), ("fault", 14))):
     status, notes = export(tag + ".ts", a, b)
     was, old, new = (
         len(first.pictures(tag + "-before.ts")),
-        *([it for it in film.pictures(tag + ".ts") if it >= 0] for film in (first, second)),
+        *([it for file in files_of(tag + ".ts") for it in film.pictures(file) if it >= 0] for film in (first, second)),
     )
     lost[tag] = was - len(old) + len(set(range(500)) - set(new))
     print(

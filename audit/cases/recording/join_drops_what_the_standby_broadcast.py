@@ -5,7 +5,7 @@ ends."""
 
 import time
 
-from _recording import Clock, Film, export, failed, footage, frames_of, pair, runs, said, verdict
+from _recording import Clock, Film, export, failed, files_of, footage, frames_of, pair, runs, said, verdict
 
 one, other = frames_of(footage("one.ts", 44)), frames_of(footage("other.ts", 44, kbit=350))
 film, pairs = Film("one.ts", "other.ts"), {tag: pair(tag) for tag in ("control", "fault")}
@@ -27,7 +27,7 @@ for tag, (a, b) in pairs.items():
     )
     for nth, folders in enumerate(((a.name, b.name), (b.name, a.name))):
         status, notes = export(f"{tag}{nth}.ts", *folders)
-        got = film.pictures(f"{tag}{nth}.ts")
+        got = [it for file in files_of(f"{tag}{nth}.ts") for it in film.pictures(file)]
         lost[tag] = max(lost.get(tag, 0), len(set(range(350, 750)) - set(got)))
         print(f"  export {' '.join(folders)}: status {status}, pictures {runs(got)}, and it said {notes!r}")
 if lost["control"]:

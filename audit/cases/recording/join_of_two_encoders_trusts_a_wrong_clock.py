@@ -1,6 +1,6 @@
 """Each origin has an encoder, and the standby's clock is wrong. The origin dies at 60 s, and the match goes on to 80 s.
-The export must have every picture: in one file and in order if the two have 30 s in common, and in some file if they
-have next to nothing (P411). Control: the clocks agree."""
+The export must have every picture, with each file in order and the origin's first (P411).
+Control: the clocks agree."""
 
 import glob
 
@@ -24,10 +24,11 @@ clock.until(82), BOX.stop_all()
 for tag, (a, b) in pairs.items():
     for name, folders in {f"{tag}_ab": (a.name, b.name), f"{tag}_ba": (b.name, a.name)}.items():
         status, notes = export(f"{name}.ts", *folders)
-        files = [film.pictures(it) for it in [f"{name}.ts", *glob.glob(path(f"{name}-*.ts"))]]
+        names = [f"{name}.ts", *glob.glob(path(f"{name}-*.ts"))]
+        files = [[it for it in film.pictures(file) if it >= 0] for file in names]
         lost = len(set(range(79 * FPS)).difference(*files))
-        steps = sum(abs(after - before - 1) for before, after in zip(files[0], files[0][1:], strict=False))
-        wrong[name] = bool(status or lost > 2 or (tag != "apart" and (len(files) > 1 or steps > 50)))
+        steps = sum(abs(late - early - 1) for it in files for early, late in zip(it, it[1:], strict=False))
+        wrong[name] = bool(status or lost > 2 or steps > 2 or max(files[0]) > 61 * FPS)
         print(f"{name}: status {status}, {lost} lost, pictures {[runs(it) for it in files]}, and it said {notes!r}")
 if wrong["control_ab"] or wrong["control_ba"]:
     failed("the control is not whole")

@@ -1,5 +1,5 @@
 """Two unlike encoders of a moving scene. The standby's clock is 50 s slow, and the folders have about 30 s in common.
-The join has the match out of order, and much of it twice (recording.md, "Joining two origins' folders").
+The origin's file must come first, and no file may repeat video (recording.md, "Joining two origins' folders").
 Control: the clocks agree."""
 
 import glob
@@ -41,9 +41,9 @@ for tag, (a, b) in pairs.items():
     status, said = export(f"{tag}.ts", a.name, b.name)
     files = [film.pictures(it) for it in [f"{tag}.ts", *glob.glob(path(f"{tag}-[0-9].ts"))]]
     print(tag, status, [runs(it) for it in files], said[:200])
-    if len(files) > 1 or repeats(files[0]) > 50:
+    lost = max(lost, missing := len(set(range(69 * FPS)).difference(*files)))
+    if missing or any(map(repeats, files)) or max(files[0]) > 53 * FPS:
         wrong.append(tag)
-        lost = max(lost, len(set(range(69 * FPS)).difference(*files)))
 if "control" in wrong:
     failed("the control is not in order")
 verdict(wrong, f"out of order or repeated: {wrong}; those lack at most {lost} pictures")

@@ -1,7 +1,8 @@
 """Each origin has an encoder of its own, over a still picture with sound. The standby's is 3 s behind or ahead, and the
-origin dies. The joined export should have 20 s, as the footage has. Control: the encoders are level."""
+origin dies. Nothing shows how the two line up, so the export must have all of each, in a file of its own.
+Control: the encoders are level."""
 
-from _recording import BOX, FPS, Clock, export, failed, ffmpeg, frames_of, pair, pictures, verdict
+from _recording import BOX, FPS, Clock, export, failed, ffmpeg, files_of, frames_of, pair, pictures, verdict
 
 SOUND = globals().get("SOUND", "anoisesrc=seed=1")
 for name, rates in {"one.ts": "-qp 20 -b:a 96k", "other.ts": "-qp 30 -b:a 64k"}.items():
@@ -15,7 +16,10 @@ clock.until(27), BOX.stop_all()
 for tag, (a, b) in pairs.items():
     export(tag + ".ts", a.name, b.name)
     export(tag + "-turned.ts", b.name, a.name)
-    wrong[tag] = max(abs(len(pictures(tag + it)) - 20 * FPS) for it in (".ts", "-turned.ts"))
-if wrong["control"] > 25:
-    failed(f"the control is not whole: {wrong}")
-verdict(max(wrong.values()) > 25, f"pictures that are missing or repeated: {wrong}")
+    alone = [export(it.name + ".ts", it.name) and pictures(it.name + ".ts") for it in (a, b)]
+    wrong[tag] = any([pictures(it) for it in files_of(tag + name)] != alone for name in (".ts", "-turned.ts"))
+    if not 19 * FPS < len(alone[1]) <= 20 * FPS:
+        failed(f"the standby has {len(alone[1])} pictures")
+if wrong["control"]:
+    failed("the control is not whole")
+verdict(any(wrong.values()), f"whether the files differ from each folder's own export: {wrong}")

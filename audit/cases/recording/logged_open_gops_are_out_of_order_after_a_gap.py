@@ -4,7 +4,21 @@ Control: closed groups."""
 
 import time
 
-from _recording import PORTS, Clock, Film, Origin, export, failed, footage, frames_of, path, runs, small_disk, verdict
+from _recording import (
+    PORTS,
+    Clock,
+    Film,
+    Origin,
+    export,
+    failed,
+    files_of,
+    footage,
+    frames_of,
+    path,
+    runs,
+    small_disk,
+    verdict,
+)
 
 CASES = {"control": (265, 0), "logged": (265, 1), "saved": (264, 1)}
 films, frames, origins = {}, {}, {}
@@ -22,10 +36,14 @@ feeds = [clock.feed(origin, frames[tag], lost=range(200, 340)) for tag, origin i
 [it.join() for it in feeds], time.sleep(1)
 back = {}
 for tag, origin in origins.items():
-    origin.stop(), export(f"{tag}.ts", tag)
-    got = [it for it in films[tag].pictures(f"{tag}.ts") if it >= 0]
-    back[tag] = sum(after < before for before, after in zip(got, got[1:], strict=False))
-    print(f"{tag}: {runs(got)}")
+    origin.stop()
+    for name, flags in (tag, ()), (f"{tag}_sent", ("--rendition", "0")):
+        export(f"{name}.ts", tag, *flags)
+        got = [it for file in files_of(f"{name}.ts") for it in films[tag].pictures(file) if it >= 0]
+        back[tag] = back.get(tag, 0) + sum(after < before for before, after in zip(got, got[1:], strict=False))
+        print(f"{name}: {runs(got)}")
+        if len(got) < 400:
+            failed("the export lacks one side of the gap")
 if back.pop("control"):
     failed("the control is out of order")
 verdict(any(back.values()), f"the picture steps back up to {max(back.values())} times: {back}")

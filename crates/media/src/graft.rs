@@ -113,7 +113,9 @@ impl Excerpt {
                     continue;
                 }
                 (Elementary::Video(0, it), Some(config), _) => {
-                    (0, 0xe0, config.annex_b(&it.data, it.keyframe), it)
+                    // A second copy of the parameter sets would pass for a change of settings.
+                    let own = h264::Config::from_units(&Vec::from_iter(config.units(&it.data)));
+                    (0, 0xe0, config.annex_b(&it.data, it.keyframe && own.is_none()), it)
                 }
                 (Elementary::Audio(0, it), _, Some(config)) => {
                     (1, 0xc0, config.adts(&it.data)?, it)

@@ -4,8 +4,9 @@
 use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::frame::millis;
-use crate::ts::{self, BrokenLink, Packet, Restamper, Retimer};
-use crate::{Container, Exported, Exporter, Format, MediaTime, Part};
+use crate::mp4::{self, Kind, Unit};
+use crate::ts::{BrokenLink, Packet, Restamper, Retimer};
+use crate::{Container, Exported, Exporter, Format, Keyframe, MediaTime, Part};
 
 /// No file is given a longer pause than this, whatever happened.
 const MAX_PAUSE_TICKS: i64 = millis(600_000);
@@ -62,6 +63,7 @@ impl PictureTime {
 
 /// One recording, made of saved input and of runs that only the log has.
 pub struct InputExporter {
+    format: Format,
     exporter: Exporter,
     /// Puts each take of MPEG-TS after the one before.
     restamper: Restamper,
@@ -72,6 +74,8 @@ pub struct InputExporter {
     last: Option<LastPicture>,
     /// The timestamp of the last picture, while the log is being read.
     last_sent: Option<MediaTime>,
+    /// If the log is of CMAF, whose chunks may lie in several generations.
+    sent_chunks: Option<mp4::Framer>,
     /// The last part was of a take that need not stay as it came.
     is_restamped: bool,
     broken_link: Option<BrokenLink>,
@@ -89,12 +93,14 @@ impl InputExporter {
     /// For a recording of which nothing has been written yet.
     pub fn new(format: Format) -> Self {
         Self {
+            format,
             exporter: Exporter::new(format),
             restamper: Restamper::default(),
             retimer: None,
             slide_pauses: TimeDelta::ZERO,
             last: None,
             last_sent: None,
+            sent_chunks: None,
             is_restamped: false,
             broken_link: None,
         }
@@ -102,6 +108,7 @@ impl InputExporter {
 
     /// Takes the next part. After a break, that must be a keyframe.
     pub fn push(&mut self, mut part: Part, joint: Joint) -> Vec<Exported> {
+        let mut ended = Vec::new();
         let lead = if let Joint::Follows(ticks) = joint { ticks } else { 0 };
         if !matches!(joint, Joint::Follows(_)) {
             let both = self.last.as_ref().zip(PictureTime::first_in(&part));
@@ -109,7 +116,8 @@ impl InputExporter {
                 !(1..=last.ticks + NEXT_PICTURE_TICKS)
                     .contains(&next.due.ticks_after(last.time.due))
             });
-            self.broken_link = BrokenLink::at(&part.bytes).filter(|_| follows_gap);
+            self.broken_link = None;
+            ended = if follows_gap { self.mark_gap(&part, true) } else { ended };
         }
         let is_in_time = self.is_in_time(&part, lead, matches!(joint, Joint::Follows(_)));
         if is_in_time {
@@ -137,40 +145,66 @@ impl InputExporter {
                 retimer.apply(part.came + self.slide_pauses, &mut part.bytes, part.keyframe);
             }
         }
-        self.exporter.push_bytes(&part.bytes, part.keyframe)
+        ended.extend(self.exporter.push_bytes(&part.bytes, part.keyframe));
+        ended
     }
 
-    /// Takes the next generation. After a gap, that must be a keyframe. If it `may_mark_gap`, it need not
-    /// stay byte for byte.
-    pub fn push_sent(&mut self, mut part: Part, may_mark_gap: bool) -> Vec<Exported> {
+    /// Takes the next generation, which is a keyframe if it `begins_run`. Unless it `may_change`, it stays
+    /// byte for byte.
+    pub fn push_sent(
+        &mut self,
+        mut part: Part,
+        begins_run: bool,
+        may_change: bool,
+    ) -> Vec<Exported> {
         let saved =
             self.last.take().map(|it| MediaTime::from_ticks(it.time.due.ticks() + it.ticks));
         self.last_sent = saved.or(self.last_sent);
         self.set_restamped(false);
-        if part.container() == Container::Ts {
-            let packets = part.bytes.as_chunks().0.iter().map(Packet);
-            let times =
-                packets.filter(|it| it.starts_video_frame()).filter_map(|it| it.dts_and_pts());
-            let times = Vec::from_iter(times.map(|it| MediaTime::from_ticks(it.0)));
-            let step = times.first().zip(self.last_sent).map(|(next, last)| next.ticks_after(last));
-            if may_mark_gap && step.is_some_and(|it| !(0..=NEXT_PICTURE_TICKS).contains(&it)) {
-                self.broken_link = BrokenLink::at(&part.bytes);
-            }
-            self.last_sent = times.last().copied().or(self.last_sent);
-            self.broken_link.take_if(|it| it.apply(&mut part.bytes));
-        }
-        self.exporter.push_bytes(&part.bytes, part.keyframe)
+        let step =
+            Keyframe::at(&part).zip(self.last_sent).map(|(next, last)| next.due.ticks_after(last));
+        let follows_gap =
+            begins_run && step.is_some_and(|it| !(0..=NEXT_PICTURE_TICKS).contains(&it));
+        let mut ended = if follows_gap { self.mark_gap(&part, may_change) } else { Vec::new() };
+        self.last_sent = self.last_time_in(&part).or(self.last_sent);
+        self.broken_link.take_if(|it| it.apply(&mut part.bytes));
+        ended.extend(self.exporter.push_bytes(&part.bytes, part.keyframe));
+        ended
     }
 
-    /// Takes only as much of the next part as completes the picture before it.
-    pub fn end_picture(&mut self, mut part: Part) -> Vec<Exported> {
-        let packets = part.bytes.as_chunks().0.iter().map(Packet);
-        let count = packets.take_while(|it| !it.starts_video_frame()).count();
-        if part.container() == Container::Mp4 || part.keyframe || count == 0 {
+    /// A decoder would show an open group out of order after a gap. H.265 in MPEG-TS has a mark against
+    /// that, and anything else begins another file. Returns what was held of the last. See journal 3106.
+    fn mark_gap(&mut self, keyframe: &Part, may_change: bool) -> Vec<Exported> {
+        self.broken_link = BrokenLink::at(&keyframe.bytes).filter(|_| may_change);
+        if self.broken_link.is_some() || !Keyframe::at(keyframe).is_some_and(|it| it.is_open) {
             return Vec::new();
         }
-        part.bytes.truncate(count * ts::PACKET_BYTES);
-        self.push(part, Joint::Follows(0))
+        std::mem::replace(self, Self::new(self.format)).finish()
+    }
+
+    /// The timestamp of the last picture that begins in a generation.
+    fn last_time_in(&mut self, part: &Part) -> Option<MediaTime> {
+        let mut last = None;
+        if part.keyframe {
+            self.sent_chunks = (part.container() == Container::Mp4).then(mp4::Framer::default);
+        }
+        if let Some(chunks) = &mut self.sent_chunks {
+            chunks.push(&part.bytes);
+            while let Some(unit) = chunks.next_unit() {
+                let Unit::Chunk(chunk) = unit else { continue };
+                last = chunk
+                    .samples
+                    .iter()
+                    .rfind(|it| it.kind == Kind::Video)
+                    .map(|it| it.dts)
+                    .or(last);
+            }
+        } else {
+            let packets =
+                part.bytes.as_chunks().0.iter().map(Packet).filter(|it| it.starts_video_frame());
+            last = packets.filter_map(|it| Some(it.dts_and_pts()?.0)).next_back();
+        }
+        last.map(MediaTime::from_ticks)
     }
 
     /// The recording has ended: returns the files that were still held.

@@ -39,8 +39,8 @@ mod mp4_file;
 mod novelty;
 pub mod objects;
 mod packager;
+mod picture_digests;
 mod picture_reader;
-mod picture_weigher;
 mod remuxer;
 mod saved_reader;
 mod shape;
@@ -67,7 +67,7 @@ pub use header_keeper::HeaderKeeper;
 pub use health::{InputHealth, InputWarning, WORRYING_LAG};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use input_exporter::{InputExporter, Joint, PictureTime};
-pub use keyframes::KeyframeReader;
+pub use keyframes::{Keyframe, KeyframeReader};
 pub use ledger::Omission;
 pub use mp4::{Display, Mp4Headers};
 pub use mp4::{
@@ -75,8 +75,8 @@ pub use mp4::{
     picture_height, sound_tracks,
 };
 pub use novelty::NoveltyReader;
+pub use picture_digests::{DigestReader, PictureDigest};
 pub use picture_reader::{CodedPicture, PictureReader};
-pub use picture_weigher::PictureWeigher;
 pub use remuxer::{Format, Output, Remuxer};
 pub use saved_reader::SavedReader;
 pub use shape::PictureShape;

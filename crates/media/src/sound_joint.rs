@@ -57,6 +57,11 @@ impl GroupSound {
         }
     }
 
+    /// Each track's frames, less what depends on the muxer.
+    pub fn tracks(&self) -> impl Iterator<Item = impl Iterator<Item = &[u8]>> {
+        self.0.iter().map(|frames| frames.iter().map(SoundFrame::coded))
+    }
+
     fn of_ts(list: &PesList) -> Self {
         let track = |(track, &(codec, _)): (usize, &(u8, u16))| {
             let own = list.whole.iter().enumerate().filter(|(_, it)| it.track == track);

@@ -33,9 +33,9 @@ pub mod vital;
 pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
-    EncoderDirectory, Encoders, Excerpt, Ingest, IngestBuilder, IngestError, IngestTimestamper,
-    Input, KeyedProtocol, LateEncoder, Likeness, Protocol, Renditions, RtmpError, RtmpSession,
-    Rung, SrtCipher, SrtEvent, SrtListener, UsedHandshakes,
+    EncoderDirectory, Encoders, Ingest, IngestBuilder, IngestError, IngestTimestamper, Input,
+    KeyedProtocol, LateEncoder, Protocol, Renditions, RtmpError, RtmpSession, Rung, SrtCipher,
+    SrtEvent, SrtListener, UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
 pub use seal::Seal;

@@ -30,11 +30,14 @@ pub struct Files {
     asked: PathBuf,
     data: Vec<PathBuf>,
     drafts: Vec<Draft>,
+    /// A file that it may not replace is no error, and it takes the next number instead.
+    may_renumber: bool,
 }
 
 /// A file that is being written beside its place. Dropping it deletes it.
 struct Draft {
     place: PathBuf,
+    container: Container,
     file: NamedTempFile,
     /// What was in its place when that was checked. The lock on it keeps it there.
     old: Option<File>,
@@ -47,7 +50,15 @@ impl Destination {
             return Ok(Self::Stream(output::open(path)?, 0));
         }
         let data = data.iter().map(|it| it.canonicalize()).collect::<io::Result<_>>()?;
-        Ok(Self::Files(Files { asked: path.into(), data, drafts: vec![] }))
+        Ok(Self::Files(Files { asked: path.into(), data, drafts: vec![], may_renumber: false }))
+    }
+
+    /// For files that go beside an export unasked. What they hold changes as a recording grows.
+    pub fn beside(path: &Path, data: &[PathBuf]) -> Result<Self> {
+        Ok(match Self::open(path, data)? {
+            Self::Files(files) => Self::Files(Files { may_renumber: true, ..files }),
+            stream => stream,
+        })
     }
 
     pub fn write(&mut self, exported: &Exported) -> Result<()> {
@@ -69,21 +80,28 @@ impl Destination {
         if let Self::Files(files) = self { Some(files.drafts.len()) } else { None }
     }
 
-    /// Puts the files in their places, and returns the names of those after the first.
+    /// Puts the files in their places, and returns those.
     pub fn finish(self) -> Result<Vec<PathBuf>> {
-        let mut drafts = match self {
+        let Files { mut drafts, asked, may_renumber, .. } = match self {
             Self::Stream(_, files) => {
                 ensure!(
                     files <= 1,
-                    "the encoder's settings changed, and a player would stop there; \
+                    "the encoder's settings changed, or open GOPs follow a gap, and a player would stop there; \
                      name a file with --output, and each part gets its own"
                 );
                 return Ok(Vec::new());
             }
-            Self::Files(files) => files.drafts,
+            Self::Files(files) => files,
         };
+        let mut count = drafts.len();
         for draft in &mut drafts {
             draft.lock_old()?;
+            while may_renumber && !draft.loses_nothing()? {
+                count += 1;
+                (draft.place, draft.old) =
+                    (resolve(&output::numbered(&asked, count, draft.container))?, None);
+                draft.lock_old()?;
+            }
             ensure!(
                 draft.loses_nothing()?,
                 "{} holds video that this export lacks; choose another --output, or delete that file",
@@ -91,16 +109,14 @@ impl Destination {
             );
             draft.file.as_file().sync_all()?;
         }
-        let mut places = drafts.into_iter().map(Draft::put_in_place);
-        places.next().transpose()?;
-        places.collect()
+        drafts.into_iter().map(Draft::put_in_place).collect()
     }
 }
 
 impl Files {
     fn begin(&mut self, container: Container) -> Result<()> {
         let path = output::numbered(&self.asked, self.drafts.len() + 1, container);
-        let draft = Draft::new(&path, &self.data)
+        let draft = Draft::new(&path, container, &self.data)
             .map_err(|error| anyhow!("cannot write {}: {error}; check --output", path.display()))?;
         self.drafts.push(draft);
         Ok(())
@@ -108,7 +124,7 @@ impl Files {
 }
 
 impl Draft {
-    fn new(path: &Path, data: &[PathBuf]) -> Result<Self> {
+    fn new(path: &Path, container: Container, data: &[PathBuf]) -> Result<Self> {
         let place = resolve(path)?;
         ensure!(
             !data.iter().any(|it| place.starts_with(it))
@@ -138,7 +154,7 @@ impl Draft {
             .tempfile_in(folder_of(&place))?;
         // Some disks have no locks.
         let _ = file.as_file().try_lock();
-        Ok(Self { place, file, old: None })
+        Ok(Self { place, container, file, old: None })
     }
 
     /// Keeps other exports from its place, from before what is there is compared until it is replaced.
@@ -250,10 +266,10 @@ mod tests {
         let [place, dead, other] =
             ["match.ts", "export-abc123.swarmcast.part", "export-abc123.part"]
                 .map(|it| folder.path().join(it));
-        let mut running = Draft::new(&place, &[]).unwrap();
+        let mut running = Draft::new(&place, Container::Ts, &[]).unwrap();
         running.file.write_all(b"Goal").unwrap();
         [&dead, &other].iter().for_each(|it| fs::write(it, "Goal").unwrap());
-        Draft::new(&place, &[]).unwrap();
+        Draft::new(&place, Container::Ts, &[]).unwrap();
         assert!(running.file.path().exists() && other.exists() && !dead.exists());
     }
 
@@ -264,14 +280,19 @@ mod tests {
             let place = folder.path().join("match.ts");
             earlier.inspect(|bytes| fs::write(&place, bytes).unwrap());
             let draft = |bytes: &str| {
-                let mut draft = Draft::new(&place, &[]).unwrap();
+                let mut draft = Draft::new(&place, Container::Ts, &[]).unwrap();
                 draft.file.write_all(bytes.as_bytes()).unwrap();
                 draft
             };
             let (mut short, long) = (draft("Goal"), draft("Goal, and another"));
             short.lock_old().unwrap();
             assert!(short.loses_nothing().unwrap());
-            let files = Files { asked: place.clone(), data: vec![], drafts: vec![long] };
+            let files = Files {
+                asked: place.clone(),
+                data: vec![],
+                drafts: vec![long],
+                may_renumber: false,
+            };
             let is_long_saved = Destination::Files(files).finish().is_ok();
             assert_ne!(short.put_in_place().is_ok(), is_long_saved);
             assert_eq!(fs::read_to_string(&place).unwrap() != "Goal", is_long_saved);

@@ -1,37 +1,28 @@
 //! `swarmcast export`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
-use std::sync::mpsc::{self, SendError, SyncSender};
-use std::thread;
 
 use anyhow::{Result, anyhow, ensure};
-use swarmcast_media::{Container, Exported, Format, InputExporter, Joint};
-use swarmcast_proto::TimeDelta;
+use swarmcast_media::Format;
+use swarmcast_server::log::Logs;
 use swarmcast_server::log::input::Session;
 
-use super::copies::{UnreadCopies, sources};
 use super::destination::Destination;
-use super::folder_reader::{Choice, HAS_OFF_AIR};
+use super::folder_reader::Choice;
+use super::gaps::describe_breaks;
 use super::hls_input::{self, HAS_OTHERS};
-use super::index::{Group, GroupId};
-use super::lanes::lanes;
-use super::lone_sound::LoneSound;
+use super::index::Group;
 use super::plan::Plan;
 use super::primer::Primer;
 use super::raw::RawWriter;
-use super::sequels::{Folder, lend};
-use super::slice::{Slice, Take};
-use super::sound_joints::sound_joints;
+use super::sequels::Folder;
+use super::spares::{Kind, Sources, Spares};
 use super::video::{self, Account};
-use super::window::{self, Window};
+use super::window::Window;
+use super::writer::{Writer, write_file};
 use crate::{link_file, output};
-
-/// Slices that a folder's reader may be ahead by.
-const QUEUE: usize = 64;
-/// Two encoders' pictures that are dated this close are of one moment.
-const SAME_PICTURE: TimeDelta = TimeDelta::millis(15);
 
 #[derive(clap::Args)]
 pub struct ExportArgs {
@@ -53,6 +44,9 @@ pub struct ExportArgs {
     /// Which input to write, if the origin had several, counting from 0 [default: 0]
     #[arg(long, value_name = "NUMBER", conflicts_with = "rendition")]
     input: Option<u8>,
+    /// Write all that encoders sent while they were not on air, in place of the input
+    #[arg(long, conflicts_with = "rendition")]
+    off_air: bool,
     /// Write the saved input's own bytes, in whichever container they came, playable or not
     #[arg(long, conflicts_with_all = ["rendition", "format", "from", "length"])]
     raw: bool,
@@ -70,13 +64,8 @@ pub fn export(args: &ExportArgs) -> Result<()> {
 fn write_recording(args: &ExportArgs) -> Result<()> {
     ensure!(args.data.len() <= 2, "only two folders can be joined; name no more");
     let rendition = args.rendition.filter(|_| !hls_input::is_all_in(&args.data));
-    let input = args.input.or(args.rendition.filter(|_| rendition.is_none())).unwrap_or(0);
-    ensure!(
-        args.raw || input < Session::OFF_AIR,
-        "--input {input} needs --raw; a whole export of --input {} to a FILE gives each encoder that \
-         was not on air a file of its own",
-        input & !Session::OFF_AIR
-    );
+    let input = args.input.or(args.rendition.filter(|_| rendition.is_none())).unwrap_or(0)
+        | if args.off_air { Session::OFF_AIR } else { 0 };
     let links = args.data.iter().map(|it| link_file::read(it)).collect::<Result<Vec<_>>>()?;
     ensure!(
         links.iter().all(|it| it.stream == links[0].stream),
@@ -84,352 +73,202 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
     );
     let format = output::format(args.format, &args.output);
     let choice = rendition.map_or(Choice::Input(input, format), Choice::Rendition);
-    let mut writer = Writer::new(Destination::open(&args.output, &args.data)?, format);
-    writer.is_rendition = rendition.is_some();
-    let (mut folders, unread) = sources(&args.data, choice)?;
-    let mut notes = match &folders[..] {
-        _ if args.raw => {
-            ensure!(args.data.len() == 1, "--raw joins nothing; name one folder");
-            let mut raw = RawWriter::new(&mut writer.destination);
-            let notes = raw.write(&args.data[0], input)?;
-            writer.is_empty = raw.is_empty;
-            notes
-        }
-        [data] if args.window.is_everything() => {
-            let (mut primer, mut dates) = (Primer::default(), BTreeSet::new());
-            let (mut last, mut gaps) = (None, Vec::new());
-            let Account { notes, short_takes, .. } = video::read(data, choice, |mut slice| {
-                primer.push(&mut slice, true);
-                let before = last.replace((slice.take, slice.part.came));
-                gaps.extend(before.filter(|it| it.0 != slice.take).map(|it| it.1..slice.part.came));
-                dates.extend(slice.part.keyframe.then_some(slice.part.came));
-                writer.push(slice, None)
-            })?;
-            writer.is_short = !short_takes.is_empty();
-            notes.losses.into_iter().chain(notes.breaks).chain(unread.note(&dates, &gaps)).collect()
-        }
-        _ => plan_and_write(&args.window, (&mut folders, unread), choice, &mut writer)?,
+    let writer = Writer::new(Destination::open(&args.output, &args.data)?, format, choice);
+    let mut job = Job {
+        args,
+        format,
+        choice,
+        writer,
+        headings: BTreeMap::new(),
+        writes_others: false,
+        failure: None,
     };
-    let writes_off_air = args.window.is_everything()
-        && writer.destination.files().is_some()
-        && notes.extract_if(.., |it| it.ends_with(HAS_OFF_AIR)).count() > 0;
-    let writes_others = args.window.is_everything()
-        && writer.destination.files().is_some()
-        && notes.extract_if(.., |it| it.ends_with(HAS_OTHERS)).count() > 0;
-    notes.iter().for_each(|note| say(note));
-    writer.write(InputExporter::finish)?;
-    if writer.is_empty {
-        writer.write_lone_sound()?;
+    if args.raw {
+        ensure!(args.data.len() == 1, "--raw joins nothing; name one folder");
+        let mut raw = RawWriter::new(&mut job.writer.destination);
+        raw.write(&args.data[0], input)?.iter().for_each(|it| say(it));
+        job.writer.is_empty = raw.is_empty;
+        return job.finish(Vec::new());
     }
+    let Sources { mut folders, spares } = Sources::of(&args.data, &links[0].stream, choice)?;
     ensure!(
-        !writer.is_empty,
-        "{} holds no playable recording; check the folder, --input and --rendition",
-        args.data[0].display()
+        !folders.is_empty(),
+        "no encoder was saved in reserve; leave out --off-air, and check --input"
     );
-    if writer.has_ts && format == Format::Mp4 && !args.raw {
-        say("Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.");
-    }
-    let files = writer.destination.files();
-    writer.write_unmatched(&folders, choice, format)?;
-    let with_unmatched = writer.destination.files();
-    if files.is_some() {
-        writer.write_lone_sound()?;
-    } else if !writer.lone_sound.slices.is_empty() {
-        say(
-            "Sound that came before any picture was left out; with --output FILE, it gets a file of its own.",
-        );
-    }
-    for (nth, path) in (1..).zip(writer.destination.finish()?) {
-        say(&match Some(nth) < files {
-            true => format!("The encoder's settings changed, so it goes on in {}.", path.display()),
-            false if Some(nth) < with_unmatched => {
-                format!("What could not be lined up is in {}.", path.display())
-            }
-            false => format!("Sound that came before any picture is in {}.", path.display()),
-        });
-    }
-    if writes_others {
-        hls_input::write_others(&args.data, input, &args.output, format)?
-            .iter()
-            .for_each(|it| say(it));
-    }
-    if writes_off_air {
-        for nth in 0..args.data.len() {
-            writer.is_short |= write_off_air(args, nth, format, &mut notes)?;
+    let plan = match &folders[..] {
+        [folder] if args.window.is_everything() && folder.lane.is_none() => {
+            job.write_as_read(folder)?;
+            if spares.is_empty() { Plan::default() } else { Plan::joined(&mut folders, choice)? }
         }
-    }
-    ensure!(
-        !writer.is_short,
-        "the export is written, but lacks some of what was saved; keep the data folder"
-    );
-    Ok(())
-}
-
-/// Writes what the `nth` folder has of encoders that were not on air. It overlaps the match, so each lane
-/// has a file apart. Says the losses that are not among the `notes`, and returns whether it is short.
-fn write_off_air(
-    args: &ExportArgs,
-    nth: usize,
-    format: Format,
-    notes: &mut Vec<String>,
-) -> Result<bool> {
-    let (data, input) = (&args.data[nth], args.input.unwrap_or(0) | Session::OFF_AIR);
-    let name = if nth == 0 { "off-air" } else { "off-air-other" };
-    let extension = if format == Format::Mp4 { "mp4" } else { "ts" };
-    let path = args.output.with_extension(format!("{name}.{extension}"));
-    let mut writer = Writer::new(Destination::open(&path, &args.data)?, format);
-    let mut folder = Folder::new(data, None);
-    for lane in lanes(data, input)? {
-        folder.lane = Some(lane);
-        (writer.exporter, writer.take) = (InputExporter::new(format), None);
-        let mut primer = Primer::default();
-        let account = video::read(&folder, Choice::Input(input, format), |mut slice| {
-            primer.push(&mut slice, true);
-            writer.export(slice, None)
-        })?;
-        writer.write(InputExporter::finish)?;
-        writer.is_short |= !account.short_takes.is_empty();
-        for loss in account.notes.losses {
-            if !notes.iter().any(|it| it.ends_with(&loss)) {
-                say(&format!("Off air: {loss}"));
-                notes.push(loss);
-            }
+        _ => {
+            let plan = match input < Session::OFF_AIR {
+                true => Plan::joined(&mut folders, choice)?,
+                false => Plan::apart(&folders, choice, &mut Logs::default())?,
+            };
+            job.write_plan(&plan, &folders)?;
+            plan
         }
-    }
-    let first = Some(path).filter(|_| !writer.is_empty);
-    for path in first.into_iter().chain(writer.destination.finish()?) {
-        say(&format!(
-            "Video from an encoder that was not on air is in {}. It may fill a gap, and may repeat the rest.",
-            path.display()
-        ));
-    }
-    Ok(writer.is_short)
+    };
+    let fills = spares.into_iter().map(|it| Ok((it.beside_holes(&plan, choice)?, it)));
+    job.finish(fills.collect::<Result<_>>()?)
 }
 
 /// A note that nobody reads must not stop the export, least of all as if its player had quit.
 fn say(note: &str) {
-    let _ = writeln!(io::stderr(), "{note}");
+    let _ = writeln!(io::stderr(), "{}", note.trim_end());
 }
 
-/// Reads the folders twice: to choose groups, and to write them. Returns what the user should know.
-fn plan_and_write(
-    window: &Window,
-    (folders, unread): (&mut [Folder], UnreadCopies),
+const SHORT: &str = "the export is written, but lacks some of what was saved; keep the data folder";
+const ONE_STREAM: &str = "some of the video needs a file of its own; name a file with --output";
+
+/// What a file has, and anything more to say of it.
+struct Heading {
+    what: String,
+    more: String,
+}
+
+/// One export.
+struct Job<'a> {
+    args: &'a ExportArgs,
+    format: Format,
     choice: Choice,
-    writer: &mut Writer,
-) -> Result<Vec<String>> {
-    let mut whole = Plan::of(folders, choice)?;
-    if lend(folders, &whole.groups, &whole.ends)? {
-        whole = Plan::of(folders, choice)?;
+    writer: Writer,
+    /// What a later file is, by its place, unless it only goes on from the one before.
+    headings: BTreeMap<usize, Heading>,
+    /// An HLS input has other bytes for some moments, and they are to get a file.
+    writes_others: bool,
+    /// Why it must fail once all else is written.
+    failure: Option<&'static str>,
+}
+
+impl Job<'_> {
+    /// Only a whole export to a file has others beside it.
+    fn takes_fills(&self) -> bool {
+        self.args.window.is_everything() && self.writer.destination.files().is_some()
     }
-    let Plan { groups, unmatched, mut notes, short_takes, .. } = whole;
-    let gaps = groups.windows(2).filter(|it| !it[0].is_closed).map(|it| it[0].end..it[1].start);
-    notes.extend(unread.note(&groups.iter().map(|it| it.start).collect(), &Vec::from_iter(gaps)));
-    if groups.is_empty() {
-        return Ok(notes);
-    }
-    let plan = window.select(&groups)?;
-    write_plan(plan, folders, choice, writer)?;
-    writer.is_short = plan.iter().any(|it| short_takes.contains(&it.id.take));
-    notes.extend(describe_breaks(plan));
-    notes.extend(unmatched.chunk_by(|one, next| one.folder == next.folder).map(|groups| {
-        format!(
-            "{}: {:.1} s of it could not be lined up with the other folder, and is not in the join. \
-             Only the clocks say that it is a copy, so a whole export to a FILE gives it a file of its own.",
-            folders[groups[0].folder].path.display(),
-            groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>()
-        )
-    }));
-    if window.is_everything() {
-        writer.unmatched = unmatched;
-    }
-    Ok(notes)
-}
 
-fn write_plan(
-    plan: &[Group],
-    folders: &[Folder],
-    choice: Choice,
-    writer: &mut Writer,
-) -> Result<()> {
-    let joints = sound_joints(plan, folders, choice)?;
-    thread::scope(|scope| {
-        let (mut queues, mut readers) = (Vec::new(), Vec::new());
-        for (folder, data) in folders.iter().enumerate() {
-            let own = plan.iter().enumerate().filter(|(_, it)| it.folder == folder);
-            let wanted = own.map(|(place, group)| (group.id, place)).collect();
-            let (sender, queue) = mpsc::sync_channel(QUEUE);
-            readers.push(scope.spawn(move || send_groups(data, choice, wanted, &sender)));
-            queues.push(queue.into_iter().peekable());
-        }
-        let mut is_whole = true;
-        for (place, group) in plan.iter().enumerate() {
-            let lead = plan[..place].last().and_then(|last| last.lead_of(group));
-            // Another encoder's group takes over from the moment at which it came.
-            let is_cut = group.is_saved() && !group.has_unsure_end();
-            let next = plan
-                .get(place + 1)
-                .filter(|it| is_cut && it.is_saved() && is_other_encoder(group, it));
-            let (until, mut began) = (next.map(|next| next.start - group.start), None);
-            let (mut is_found, mut is_over, mut held) = (false, false, Vec::new());
-            while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
-                let played =
-                    slice.part.start.saturating_sub(*began.get_or_insert(slice.part.start));
-                let after = match group.is_late {
-                    true => TimeDelta::micros(played.as_micros() as i64),
-                    false => slice.part.came - group.id.came,
-                };
-                if slice.part.frames > 0 && until.is_some_and(|it| after + SAME_PICTURE >= it) {
-                    if !std::mem::replace(&mut is_over, true) {
-                        writer.write(|exporter| exporter.end_picture(slice.part))?;
-                    }
-                } else if joints.contains_key(&place) {
-                    held.push(slice.part);
-                } else if !is_over {
-                    writer.push(slice, lead)?;
-                }
-                is_found = true;
-            }
-            joints.get(&place).into_iter().for_each(|it| it.mend(&mut held));
-            held.into_iter().try_for_each(|it| writer.push(Slice::new(group.id.take, it), lead))?;
-            is_whole &= is_found;
-        }
-        drop(queues);
-        readers.into_iter().try_for_each(|it| it.join().expect("it does not panic"))?;
-        ensure!(
-            is_whole,
-            "the origin deleted some of that video while it was being read; try a later --from"
-        );
-        Ok(())
-    })
-}
-
-/// Sends the slices of the `wanted` groups, each with its group's place in the plan.
-fn send_groups(
-    data: &Folder,
-    choice: Choice,
-    mut wanted: BTreeMap<GroupId, usize>,
-    queue: &SyncSender<(usize, Slice)>,
-) -> Result<()> {
-    let (mut id, mut place, mut primer) = (None, None, Primer::default());
-    let outcome = video::read(data, choice, |mut slice| {
-        if slice.part.keyframe {
-            place = wanted.remove(id.insert(GroupId::after(id, &slice)));
-        }
-        primer.push(&mut slice, place.is_some());
-        let is_needed =
-            place.map_or(!wanted.is_empty(), |place| queue.send((place, slice)).is_ok());
-        if is_needed { Ok(()) } else { Err(SendError(()).into()) }
-    });
-    outcome.map(drop).or_else(|error| error.downcast::<SendError<()>>().map(drop))
-}
-
-fn is_other_encoder(group: &Group, next: &Group) -> bool {
-    group.folder != next.folder && group.lead_of(next).is_none()
-}
-
-/// A sentence for each place at which the video does not simply go on.
-fn describe_breaks(plan: &[Group]) -> impl Iterator<Item = String> {
-    plan.windows(2).zip(window::starts(plan).into_iter().skip(1)).filter_map(|(pair, at)| {
-        let (missing, at) = (pair[1].start - pair[0].end, at.as_secs_f64());
-        if pair[0].is_closed && pair[0].lead_of(&pair[1]).is_some() {
-            None
-        } else if missing > TimeDelta::ZERO && matches!(pair[0].id.take, Take::Saved { .. }) {
-            Some(format!("Before {at:.0} s, {:.1} s was not recorded.", missing.as_secs_f64()))
-        } else if pair[0].has_unsure_end() {
-            Some(format!(
-                "At {at:.0} s it changes to the other folder. Nothing lines the two up there, so it goes back \
-                 {:.1} s by their clocks, and may repeat that. If the clocks differ by more, export each alone.",
-                missing.as_secs_f64().abs()
-            ))
-        } else if is_other_encoder(&pair[0], &pair[1]) {
-            Some(format!(
-                "At {at:.0} s it changes to the other folder. They have no keyframe in common there, \
-                 so some video may be missing or repeated."
-            ))
-        } else {
-            Some(format!("At {at:.0} s there is a break in the recording."))
-        }
-    })
-}
-
-struct Writer {
-    destination: Destination,
-    exporter: InputExporter,
-    take: Option<Take>,
-    lone_sound: LoneSound,
-    is_empty: bool,
-    has_ts: bool,
-    /// It is to be just what viewers got.
-    is_rendition: bool,
-    /// Fewer frames were written than read, for no known reason, or only for the clocks' word.
-    is_short: bool,
-    /// The plan's [`Plan::unmatched`], if the whole of that is being written.
-    unmatched: Vec<Group>,
-}
-
-impl Writer {
-    fn new(destination: Destination, format: Format) -> Self {
-        Self {
-            destination,
-            exporter: InputExporter::new(format),
-            take: None,
-            lone_sound: LoneSound::default(),
-            is_empty: true,
-            has_ts: false,
-            is_short: false,
-            is_rendition: false,
-            unmatched: Vec::new(),
+    fn note(&mut self, note: &str) {
+        match note.ends_with(HAS_OTHERS) && self.takes_fills() {
+            true => self.writes_others = true,
+            false => say(note),
         }
     }
 
-    /// If it begins another take of the same stream, the clock of that has this `lead`.
-    fn push(&mut self, slice: Slice, lead: Option<i64>) -> Result<()> {
-        self.lone_sound.push(slice).into_iter().try_for_each(|it| self.export(it, lead))
+    /// One reading is enough for the whole of one folder, and a live origin cannot overtake that.
+    fn write_as_read(&mut self, folder: &Folder) -> Result<()> {
+        let mut primer = Primer::default();
+        let Account { notes, short_takes, .. } = video::read(folder, self.choice, |mut slice| {
+            primer.push(&mut slice, true);
+            self.writer.push(slice, None)
+        })?;
+        notes.losses.iter().chain(&notes.breaks).for_each(|it| self.note(it));
+        self.failure = short_takes.first().map(|_| SHORT);
+        self.writer.end_file()
     }
 
-    /// Each folder's begin a file. A stream cannot take them.
-    fn write_unmatched(
-        &mut self,
-        folders: &[Folder],
-        choice: Choice,
-        format: Format,
-    ) -> Result<()> {
-        let unmatched = std::mem::take(&mut self.unmatched);
-        if self.destination.files().is_none() {
-            self.is_short |= !unmatched.is_empty();
+    fn write_plan(&mut self, plan: &Plan, folders: &[Folder]) -> Result<()> {
+        plan.notes.iter().for_each(|it| self.note(it));
+        if plan.files.is_empty() {
             return Ok(());
         }
-        for groups in unmatched.chunk_by(|one, next| one.folder == next.folder) {
-            (self.exporter, self.take) = (InputExporter::new(format), None);
-            write_plan(groups, folders, choice, self)?;
-            self.write(InputExporter::finish)?;
+        for (nth, groups) in self.args.window.select(&plan.files)?.into_iter().enumerate() {
+            let what = format!(
+                "{:.1} s of {}, which could not be joined to the rest,",
+                groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>(),
+                folders[groups[0].folder].path.display()
+            );
+            let breaks = Vec::from_iter(describe_breaks(groups));
+            match self.writer.destination.files() {
+                _ if nth == 0 => breaks.iter().for_each(|it| say(it)),
+                Some(count) => {
+                    let more = format!("It may overlap the rest. {}", breaks.join(" "));
+                    self.headings.insert(count, Heading { what, more });
+                }
+                None => {
+                    say(&format!("{what} is left out."));
+                    // The stream has some version of what a replay skips, or of a group that both have.
+                    let is_alone =
+                        |it: &Group| it.twin.is_none() && (it.is_saved() || it.place > 0);
+                    self.failure =
+                        self.failure.or(groups.iter().any(is_alone).then_some(ONE_STREAM));
+                    continue;
+                }
+            }
+            write_file(groups, folders, self.choice, &mut self.writer)?;
+            self.failure = self.failure.or(is_short(plan, groups).then_some(SHORT));
         }
         Ok(())
     }
 
-    /// It begins a file.
-    fn write_lone_sound(&mut self) -> Result<()> {
-        (self.exporter, self.take) = (InputExporter::new(Format::Ts), None);
-        let slices = std::mem::take(&mut self.lone_sound.slices);
-        slices.into_iter().try_for_each(|it| self.export(it, None))
+    /// `fills` are the spares, each with the plan of what it has beside a hole.
+    fn finish(mut self, fills: Vec<(Plan, Spares)>) -> Result<()> {
+        let Self { args, format, choice, .. } = self;
+        let takes_fills = self.takes_fills();
+        for (plan, spares) in &fills {
+            spares.kind.note(plan, takes_fills && !self.writer.is_empty).into_iter().for_each(say);
+        }
+        if self.writer.is_empty {
+            self.writer.write_lone_sound()?;
+        }
+        ensure!(
+            !self.writer.is_empty,
+            "{} holds no playable recording; check the folder, --input and --rendition",
+            args.data[0].display()
+        );
+        if self.writer.has_ts && format == Format::Mp4 {
+            say("Some or all of it has stayed MPEG-TS; for MP4, convert that with ffmpeg.");
+        }
+        match self.writer.destination.files() {
+            _ if !self.writer.has_lone_sound() => {}
+            Some(count) => {
+                let what = "Sound that came before any picture".into();
+                self.headings.insert(count, Heading { what, more: String::new() });
+                self.writer.write_lone_sound()?;
+            }
+            None => say(
+                "Sound that came before any picture was left out; with --output FILE, it gets a file of its own.",
+            ),
+        }
+        for (nth, path) in self.writer.destination.finish()?.iter().enumerate().skip(1) {
+            say(&match self.headings.get(&nth) {
+                Some(Heading { what, more }) => format!("{what} is in {}. {more}", path.display()),
+                None => format!(
+                    "The encoder's settings changed, or open GOPs follow a gap, so it goes on in {}.",
+                    path.display()
+                ),
+            });
+        }
+        if let (true, Choice::Input(input, _)) = (self.writes_others, choice) {
+            let notes = hls_input::write_others(&args.data, input, &args.output, format)?;
+            notes.iter().for_each(|it| say(it));
+        }
+        for (plan, spares) in fills.iter().filter(|(plan, _)| takes_fills && !plan.files.is_empty())
+        {
+            let extension = if format == Format::Mp4 { "mp4" } else { "ts" };
+            let path = args.output.with_extension(format!("{}.{extension}", spares.name()));
+            let mut writer = Writer::new(Destination::beside(&path, &args.data)?, format, choice);
+            plan.notes.iter().for_each(|it| say(&format!("Off air: {it}")));
+            for groups in &plan.files {
+                write_file(groups, &spares.folders, choice, &mut writer)?;
+                self.failure = self.failure.or(is_short(plan, groups).then_some(SHORT));
+            }
+            writer.write_lone_sound()?;
+            let source = match spares.kind {
+                Kind::Reserves => "an encoder that was not on air",
+                Kind::Copies => "the copy of the other origin's log",
+            };
+            for path in writer.destination.finish()? {
+                say(&format!(
+                    "Video from {source} is in {}. It may fill a gap, and may repeat the rest.",
+                    path.display()
+                ));
+            }
+        }
+        self.failure.map_or(Ok(()), |it| Err(anyhow!(it)))
     }
+}
 
-    fn export(&mut self, Slice { take, part, .. }: Slice, lead: Option<i64>) -> Result<()> {
-        let may_mark_gap = self.take != Some(take) && !self.is_rendition;
-        let lead = if self.take.replace(take) == Some(take) { Some(0) } else { lead };
-        self.write(|exporter| match (take, lead) {
-            (Take::Sent(_), _) => exporter.push_sent(part, may_mark_gap),
-            (_, Some(lead)) => exporter.push(part, Joint::Follows(lead)),
-            (Take::Saved { is_carried: true, .. }, _) => exporter.push(part, Joint::CarriedBreak),
-            _ => exporter.push(part, Joint::Break),
-        })
-    }
-
-    fn write(&mut self, step: impl FnOnce(&mut InputExporter) -> Vec<Exported>) -> Result<()> {
-        let exported = step(&mut self.exporter);
-        self.has_ts |= exported.iter().any(|it| it.begins_file == Some(Container::Ts));
-        self.is_empty &= exported.is_empty();
-        exported.iter().try_for_each(|it| self.destination.write(it))
-    }
+/// Whether any of these `groups` is of a take that has lost frames for no known reason.
+fn is_short(plan: &Plan, groups: &[Group]) -> bool {
+    groups.iter().any(|it| plan.short_takes.contains(&it.id.take))
 }

@@ -15,6 +15,7 @@ use swarmcast_server::log::input::{
 };
 use swarmcast_server::log::{Finding, has_log, replay_segments, runs_by_segment};
 
+use super::lanes::{Lane, replay_off_air};
 use super::run_end::RunEnd;
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use super::sequels::Folder;
@@ -25,16 +26,13 @@ use crate::link_file;
 /// A crash leaves the note of how far the input is saved no further behind the log than this.
 const USUAL_LAG: TimeDelta = TimeDelta::secs(3);
 
-const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
+pub const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
 pub const TRY_THE_LOG: &str =
     "The log may have video that the saved input lacks: export that with --rendition 0.";
 const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
     --rendition, and no `rendition` in the configuration file.";
-const HALF_A_PICTURE: &str = "Where the log breaks off within a picture, that is left out.";
 const ONLY_IN_THE_LOG: &str =
     "Any --subtitles are in the log only: export that with --rendition 0.";
-pub const HAS_OFF_AIR: &str = "An encoder that was not on air may have sent video that this lacks. \
-    An export of the whole input, with --output FILE, gives that a file of its own.";
 
 /// Which video is wanted.
 #[derive(Clone, Copy)]
@@ -76,7 +74,10 @@ pub fn read(
             reader.read_log(0..u64::MAX, rendition)?
         }
         Choice::Rendition(_) if !has_log(data) => {}
-        Choice::Input(input, format) => reader.read_all(input, format)?,
+        Choice::Input(input, format) => match &folder.lane {
+            Some(lane) => reader.read_lane(lane, input | Session::OFF_AIR, format)?,
+            None => reader.read_all(input, format)?,
+        },
         Choice::Rendition(rendition) => {
             reader.read_log(0..u64::MAX, rendition)?;
             if !reader.losses.is_empty() && !Cover::with_input_in(data, &[]).is_empty() {
@@ -85,7 +86,7 @@ pub fn read(
         }
     }
     reader.end_run()?;
-    reader.losses.extend(reader.log.end.has_cut.then(|| HALF_A_PICTURE.into()));
+    reader.losses.extend(reader.log.end.notes.iter().map(|&it| it.into()));
     let FolderReader { losses, log: LogPlace { runs, .. }, sessions, .. } = reader;
     let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
     if breaks.len() == 1 && sessions.have_no_break() && runs.have_no_break() {
@@ -141,6 +142,17 @@ struct OpenSession {
 }
 
 impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
+    fn read_lane(&mut self, lane: &Lane, input: u8, format: Format) -> Result<()> {
+        replay_off_air(self.data, input, |finding| match finding {
+            InputFinding::Intact(record) if lane.contains(&record.session.id) => {
+                self.read_record(&record, format)
+            }
+            InputFinding::Intact(_) => Ok(()),
+            _ => Ok(_ = self.losses.insert(FLAWED.into())),
+        })?;
+        self.end_take()
+    }
+
     fn read_all(&mut self, input: u8, format: Format) -> Result<()> {
         let segments = runs_by_segment(self.data, &self.stream);
         let runs = Vec::from_iter(segments.iter().filter_map(|&(_, run)| run));
@@ -171,7 +183,6 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             let start = record.session.log_segment;
             if record.session.input != input {
                 if record.session.input == input | Session::OFF_AIR {
-                    self.losses.insert(HAS_OFF_AIR.into());
                     return Ok(());
                 }
                 others_start = others_start.or(Some(start).filter(|&it| Some(it) > own_start));

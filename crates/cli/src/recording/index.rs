@@ -1,23 +1,25 @@
 //! Lists a folder's groups of pictures. An export is planned in those, since a player can change
 //! from one copy of a stream to another only at a keyframe.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use swarmcast_media::ts::Restamper;
 use swarmcast_media::{
-    Container, KeyframeReader, MediaTime, Part, PictureTime, PictureWeigher, SoundReader,
+    Container, DigestReader, GroupSound, Keyframe, KeyframeReader, MediaTime, Part, PictureDigest,
+    PictureTime, SoundReader,
 };
 use swarmcast_proto::{GenerationId, Instant, TimeDelta};
 use swarmcast_server::log::Logs;
 
-use super::encoder_lag::SizeReader;
 use super::folder_reader::Choice;
 use super::holes::{Pace, open_holes};
 use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 
-/// The search for the end of a logged keyframe stops here.
-const MAX_KEYFRAME_BYTES: usize = 8 << 20;
+/// The search for the end of a logged keyframe, and for a group's sound, stops here.
+const MAX_OPENING_BYTES: usize = 8 << 20;
 
 /// Names a group in a way that holds from one reading of a folder to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,10 +47,10 @@ pub struct Group {
     pub id: GroupId,
     /// A hash of the keyframe's coded picture.
     pub picture: Option<[u8; 16]>,
-    /// The same for a generation, which is never the twin of a saved group.
-    pub logged_picture: Option<[u8; 16]>,
     /// A hash of the first sound after it. Two muxers may not agree on which that is.
     pub sound: Option<[u8; 16]>,
+    /// In saved input, a hash of each frame of each track of sound.
+    pub tracks: Vec<Vec<[u8; 16]>>,
     /// The keyframe's timestamp.
     pub due: Option<MediaTime>,
     /// In MPEG-TS that is restamped: where on that clock another encoder would begin after it.
@@ -60,10 +62,7 @@ pub struct Group {
     pub length: TimeDelta,
     pub frames: u32,
     pub bytes: usize,
-    /// Those of its coded pictures alone, which no muxer changes.
-    pub picture_bytes: usize,
-    /// How long after its start each picture came, and its size unless it is a keyframe.
-    pub sizes: Vec<(TimeDelta, Option<usize>)>,
+    pub pictures: Vec<PictureDigest>,
     /// In the log, the one that it begins with.
     pub generation: Option<GenerationId>,
     /// Where it comes among the groups that two folders have only in their logs.
@@ -75,24 +74,11 @@ pub struct Group {
     /// Its take goes on with the next group, and no stretch of it is missing before that.
     pub is_closed: bool,
     pub is_damaged: bool,
-    /// It was held up on its way, and is dated by its timestamps.
-    pub is_late: bool,
-    /// Its take begins with it.
+    /// Its take begins with it, or the group before it is left out.
     pub is_first: bool,
     pub is_lone_sound: bool,
     /// The take of its copy in the other folder, and how many ticks ahead the clock of that is.
     pub twin: Option<(Take, i64)>,
-    /// If another encoder follows it, and both had to be decoded.
-    pub changeover: Option<Changeover>,
-}
-
-/// What decoding has shown of the encoder that follows a group, unless that bears the clocks out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Changeover {
-    /// This group of the other's begins so long after it.
-    LinedUp(GroupId, TimeDelta),
-    /// Nothing. So both are kept where they may overlap.
-    Unsure,
 }
 
 /// What it reads of the log is added to `logs`.
@@ -104,9 +90,8 @@ pub fn index(
 ) -> Result<(Vec<Group>, Account)> {
     let (mut groups, mut keyframes) = (Vec::<Group>::new(), KeyframeReader::default());
     let (mut began, mut sounds) = (TimeDelta::ZERO, SoundReader::default());
-    let (mut pace, mut weigher) = (Pace::default(), PictureWeigher::default());
-    let (mut restamper, mut sizes) = (Restamper::default(), SizeReader::default());
-    // A generation may end anywhere, so a logged keyframe is read once its group has ended.
+    let (mut pace, mut digests) = (Pace::default(), DigestReader::default());
+    let (mut restamper, mut next_generation) = (Restamper::default(), None);
     let mut opening = None::<Part>;
     let account = video::read(data, choice, |mut slice| {
         let (take, part) = (slice.take, &slice.part);
@@ -117,22 +102,23 @@ pub fn index(
         if let Some(last) = last {
             last.has_jump |= has_jumped;
             last.note_wait(part.came);
-        } else {
-            sizes = SizeReader::default();
         }
         slice.manifest.iter().for_each(|it| logs.add(it));
+        let generation = slice.manifest.as_ref().map(|it| it.id);
+        let is_next = std::mem::replace(&mut next_generation, generation.map(GenerationId::next))
+            == generation;
         if part.keyframe {
-            identify_logged(groups.last_mut(), opening.take());
+            end_group(groups.last_mut(), opening.take(), std::mem::take(&mut digests));
             if let Some(last) = groups.last_mut().filter(|it| it.id.take == take) {
                 // In MPEG-TS, only the next picture shows that a lone keyframe has ended.
                 last.identify(&mut keyframes, &Part { keyframe: false, ..part.clone() });
-                (last.end, last.length, last.is_closed) = (part.came, start - began, true);
+                (last.end, last.length, last.is_closed) = (part.came, start - began, is_next);
                 last.is_damaged |= slice.is_damaged;
             }
             let id = GroupId::after(groups.last().map(|it| it.id), &slice);
             groups.push(Group {
                 due: PictureTime::first_in(part).map(|it| it.due),
-                generation: slice.manifest.as_ref().map(|it| it.id),
+                generation,
                 is_first: groups.last().is_none_or(|it| it.id.take != take),
                 is_lone_sound: slice.is_lone_sound,
                 ..Group::new(folder, id)
@@ -142,9 +128,7 @@ pub fn index(
         }
         let group = groups.last_mut().expect("a take begins with a keyframe");
         group.identify(&mut keyframes, part);
-        if group.generation.is_some()
-            && opening.as_ref().is_none_or(|it| it.bytes.len() < MAX_KEYFRAME_BYTES)
-        {
+        if opening.as_ref().is_none_or(|it| it.bytes.len() < MAX_OPENING_BYTES) {
             opening
                 .get_or_insert_with(|| Part { bytes: Vec::new(), ..*part })
                 .bytes
@@ -154,13 +138,8 @@ pub fn index(
         (group.end, group.length) = (part.came + duration, start + duration - began);
         group.frames += part.frames;
         group.bytes += part.bytes.len();
-        group.picture_bytes += weigher.bytes_in(part);
+        digests.push(part);
         group.is_damaged |= slice.is_damaged;
-        if group.is_saved() {
-            group
-                .sizes
-                .extend(sizes.push(part).into_iter().map(|it| (part.came - group.start, it)));
-        }
         if part.container() == Container::Ts
             && matches!(take, Take::Saved { is_carried: false, .. })
         {
@@ -169,7 +148,7 @@ pub fn index(
         }
         Ok(())
     })?;
-    identify_logged(groups.last_mut(), opening);
+    end_group(groups.last_mut(), opening, digests);
     // Segments come in bursts, so a wait for one shows nothing by itself.
     for group in &mut groups {
         let (since, wait) = group.longest_wait;
@@ -188,8 +167,8 @@ impl Group {
             folder,
             id,
             picture: None,
-            logged_picture: None,
             sound: None,
+            tracks: Vec::new(),
             due: None,
             splice_due: None,
             start: id.came,
@@ -197,19 +176,16 @@ impl Group {
             length: TimeDelta::ZERO,
             frames: 0,
             bytes: 0,
-            picture_bytes: 0,
-            sizes: Vec::new(),
+            pictures: Vec::new(),
             generation: None,
             place: 0,
             longest_wait: (id.came, TimeDelta::ZERO),
             has_jump: false,
             is_closed: false,
             is_damaged: false,
-            is_late: false,
             is_first: false,
             is_lone_sound: false,
             twin: None,
-            changeover: None,
         }
     }
 
@@ -218,8 +194,24 @@ impl Group {
         matches!(self.id.take, Take::Saved { .. })
     }
 
-    pub fn has_unsure_end(&self) -> bool {
-        self.changeover == Some(Changeover::Unsure)
+    /// Whether it has all the pictures of a `copy`, but for one that is cut short or known to be damaged.
+    pub fn holds(&self, copy: &Self) -> bool {
+        let own = BTreeSet::from_iter(&self.pictures);
+        let is_cut = !copy.is_closed && copy.pictures.len() <= self.pictures.len();
+        let whole = &copy.pictures[..copy.pictures.len().saturating_sub(is_cut.into())];
+        (copy.is_damaged && self.is_closed && !self.is_damaged)
+            || whole.iter().all(|it| own.contains(it))
+    }
+
+    /// From its keyframe to that of the `next` by their timestamps, if those are of one clock.
+    pub fn step_to(&self, next: &Self) -> Option<TimeDelta> {
+        let due = MediaTime::from_ticks(next.due?.ticks() - self.lead_of(next).unwrap_or(0));
+        Some(TimeDelta::micros(due.ticks_after(self.due?) * 100 / 9))
+    }
+
+    /// Whether the `next` goes on from it with nothing missing.
+    pub fn runs_into(&self, next: &Self) -> bool {
+        self.is_closed && self.lead_of(next).is_some()
     }
 
     /// Whether both are of one connection, pipe or run, and so dated by one clock.
@@ -256,10 +248,35 @@ impl Group {
     }
 }
 
-fn identify_logged(group: Option<&mut Group>, opening: Option<Part>) -> Option<()> {
-    let (group, opening) = (group?, opening?);
+/// Those of a folder's `groups` that are `kept`, with a break wherever any is not.
+pub fn subset(groups: &[Group], kept: impl Fn(&Group) -> bool) -> Vec<Group> {
+    let mut subset = Vec::new();
+    for run in groups.split(|it| !kept(it)).filter(|it| !it.is_empty()) {
+        let mut run = run.to_vec();
+        run[0].is_first = true;
+        run.last_mut().expect("it is not empty").is_closed = false;
+        subset.extend(run);
+    }
+    subset
+}
+
+/// A generation may end anywhere, so a logged keyframe is read only now, from the group's `opening`.
+fn end_group(
+    group: Option<&mut Group>,
+    opening: Option<Part>,
+    digests: DigestReader,
+) -> Option<()> {
+    let group = group?;
+    group.pictures = digests.finish();
+    let opening = opening?;
+    if group.is_saved() {
+        let sound = GroupSound::of(&opening.bytes);
+        group.tracks = sound.tracks().map(|it| it.filter_map(short_hash).collect()).collect();
+    }
+    group.generation?;
+    group.due = Keyframe::at(&opening).map(|it| it.due);
     let (_, picture) = KeyframeReader::default().push(&opening)?;
-    group.logged_picture = short_hash(&KeyframeReader::unframed(opening.container(), &picture));
+    group.picture = short_hash(&KeyframeReader::unframed(opening.container(), &picture));
     Some(())
 }
 

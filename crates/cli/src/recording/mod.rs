@@ -2,24 +2,19 @@
 //!
 //! ```text
 //! each folder: saved input and log → FolderReader → Slices → index → Groups
-//! all folders: Groups → join → Window → those Slices again → InputExporter → Destination
+//! all folders: Groups → join → Plan → Window → those Slices again → Writer → Destination
 //! ```
 
 mod converter;
-mod copies;
-mod decoded_lag;
 mod destination;
-mod encoder_lag;
 mod export;
-mod far_lag;
 mod folder_reader;
+mod gaps;
 mod hls_input;
 mod holes;
 mod index;
 mod join;
 mod lanes;
-mod late_ends;
-mod logged_twins;
 mod lone_sound;
 mod overlap;
 mod plan;
@@ -30,13 +25,14 @@ mod runs;
 mod sequels;
 mod slice;
 mod sound_joints;
+mod spares;
 mod story;
 mod take_reader;
 mod twins;
-mod unmatched;
 mod verify;
 mod video;
 mod window;
+mod writer;
 
 pub use export::{ExportArgs, export};
 pub use verify::{VerifyArgs, verify};

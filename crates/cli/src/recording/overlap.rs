@@ -14,7 +14,7 @@ const UNLIKE_GROUPS: usize = 3;
 /// All the groups that are the same in both folders, if a given two are.
 pub struct Overlap<'a> {
     /// Where the first of them is in each.
-    start: [usize; 2],
+    pub start: [usize; 2],
     pairs: Vec<[&'a Group; 2]>,
 }
 

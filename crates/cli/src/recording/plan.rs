@@ -1,28 +1,23 @@
 //! Chooses the groups that a whole export of one folder or two would have.
 
 use anyhow::Result;
-use swarmcast_server::log::Logs;
+use swarmcast_server::log::{Logs, runs_by_segment};
 
-use super::decoded_lag::{decoded_lags, judge_changeovers};
-use super::far_lag::far_lag;
 use super::folder_reader::Choice;
 use super::index::{Group, index};
-use super::join::join;
-use super::late_ends::date_late_ends;
-use super::logged_twins::keep_once;
-use super::sequels::Folder;
+use super::join::{Joined, join};
+use super::sequels::{Folder, lend, loose_ends};
 use super::slice::Take;
 use super::story::keep_storyline;
-use super::twins::move_back;
-use super::unmatched::unmatched;
+use super::twins::without_copies;
+use crate::link_file;
 
 #[derive(Default)]
 pub struct Plan {
-    pub groups: Vec<Group>,
-    /// Those that were not chosen, though only the clocks say that they are copies.
-    pub unmatched: Vec<Group>,
-    /// The last group of each take, chosen or not.
-    pub ends: Vec<Group>,
+    /// The groups of each file. Each after the first has what one folder could not add to that.
+    pub files: Vec<Vec<Group>>,
+    /// Each folder's groups, chosen or not.
+    pub lists: Vec<Vec<Group>>,
     /// What the user should know.
     pub notes: Vec<String>,
     /// The takes that have lost something for no known reason.
@@ -30,49 +25,68 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn of(folders: &[Folder], choice: Choice) -> Result<Self> {
-        let (mut plan, mut lists, mut logs) = (Self::default(), Vec::new(), Logs::default());
-        let has_copies = folders.iter().any(|it| it.copied.is_some());
+    /// The `folders` may be lent the ends of each other's groups.
+    pub fn joined(folders: &mut [Folder], choice: Choice) -> Result<Self> {
+        let plan = Self::of(folders, choice)?;
+        let ends = loose_ends(&plan.lists);
+        if !lend(folders, &ends)? {
+            return Ok(plan);
+        }
+        let mended = Self::of(folders, choice)?;
+        // A slate has equal bytes at many places, so a loan must lead to an equal keyframe too.
+        if loose_ends(&mended.lists).len() < ends.len() {
+            return Ok(mended);
+        }
+        folders.iter_mut().for_each(Folder::undo_loans);
+        Ok(plan)
+    }
+
+    /// Each of the `folders` has a file to itself.
+    pub fn apart(folders: &[Folder], choice: Choice, logs: &mut Logs) -> Result<Self> {
+        let mut plan = Self::default();
+        let are_named = folders.iter().all(Folder::is_whole);
         for (nth, folder) in folders.iter().enumerate() {
-            let (groups, own) = index(folder, nth, choice, &mut logs)?;
+            let (groups, own) = index(folder, nth, choice, logs)?;
             plan.short_takes.extend(own.short_takes);
-            let emptiness = (groups.is_empty() && !has_copies).then(|| "It has no video.".into());
+            let emptiness = (groups.is_empty() && are_named).then(|| "It has no video.".into());
             let losses = own.notes.losses.into_iter().chain(emptiness);
             plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
-            let takes = groups.chunk_by(|one, next| one.id.take == next.id.take);
-            plan.ends.extend(takes.filter_map(<[Group]>::last).cloned());
-            lists.push(groups);
+            plan.lists.push(groups);
         }
+        plan.files = Vec::from_iter(plan.lists.iter().filter(|it| !it.is_empty()).cloned());
+        Ok(plan)
+    }
+
+    fn of(folders: &[Folder], choice: Choice) -> Result<Self> {
+        let mut logs = Logs::default();
+        let mut plan = Self::apart(folders, choice, &mut logs)?;
         if folders.len() < 2 {
-            return Ok(Self { groups: lists.pop().unwrap_or_default(), ..plan });
+            return Ok(plan);
         }
-        plan.notes.extend(keep_storyline(&mut lists, logs));
-        keep_once(&mut lists);
-        date_late_ends(&mut lists);
-        let mut joined = Self::joined(folders, choice, &mut lists)?;
-        if !joined.unmatched.is_empty()
-            && let Some(lag) = far_lag(&lists[0], &lists[1])
-        {
-            move_back(&mut lists[1], lag);
-            let moved = Self::joined(folders, choice, &mut lists)?;
-            // A wrong clock would explain what was unmatched, and a replay would not.
-            if moved.unmatched_frames() < joined.unmatched_frames() {
-                joined = moved;
+        let untold = keep_storyline(&mut plan.lists, logs);
+        plan.files = match &mut plan.lists[..] {
+            [first, second] if first.iter().chain(&*second).any(Group::is_saved) => {
+                let Joined { main, apart } = join([first, second], leader(folders)?);
+                [main].into_iter().chain(apart).collect()
             }
+            lists => {
+                let mut story = lists.concat();
+                story.sort_by_key(|it| (it.place, it.id));
+                vec![story]
+            }
+        };
+        for groups in untold {
+            plan.files.push(without_copies(groups, &plan.files));
         }
-        Ok(Self { groups: joined.groups, unmatched: joined.unmatched, ..plan })
+        plan.files.retain(|it| !it.is_empty());
+        Ok(plan)
     }
+}
 
-    fn unmatched_frames(&self) -> u32 {
-        self.unmatched.iter().map(|it| it.frames).sum()
-    }
-
-    fn joined(folders: &[Folder], choice: Choice, lists: &mut [Vec<Group>]) -> Result<Self> {
-        lists.iter_mut().flatten().for_each(|it| it.changeover = None);
-        let by_clocks = lists.iter().cloned().reduce(join).unwrap_or_default();
-        judge_changeovers(folders, choice, lists, &by_clocks)?;
-        let groups = lists.iter().cloned().reduce(join).unwrap_or_default();
-        let unmatched = unmatched(lists, &groups, |pairs| decoded_lags(folders, choice, pairs))?;
-        Ok(Self { groups, unmatched, ..Self::default() })
-    }
+/// Which of two `folders` was on air first. A takeover signs a higher run, whatever the clocks say.
+fn leader(folders: &[Folder]) -> Result<usize> {
+    let stream = link_file::read(&folders[0].path)?.stream;
+    let first_run = |it: &Folder| runs_by_segment(&it.path, &stream).iter().find_map(|it| it.1);
+    let [one, other] = [&folders[0], &folders[1]].map(first_run);
+    Ok(usize::from((other.is_none(), other) < (one.is_none(), one)))
 }

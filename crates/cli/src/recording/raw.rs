@@ -9,7 +9,7 @@ use swarmcast_server::log::input::{Content, InputFinding, Session, replay_input}
 
 use super::destination::Destination;
 use super::folder_reader;
-use super::lanes::{Lane, lanes};
+use super::lanes::{Lane, lanes, replay_off_air};
 
 /// MPEG-TS has its tables within this much.
 const OPENING_BYTES: usize = 1 << 20;
@@ -34,6 +34,11 @@ impl<'a> RawWriter<'a> {
         let mut losses = BTreeSet::new();
         if input < Session::OFF_AIR {
             self.write_lane(data, input, None, &mut losses)?;
+            if !lanes(data, input | Session::OFF_AIR)?.is_empty() {
+                losses.insert(
+                    "An encoder that was not on air was saved too: add --off-air for that.".into(),
+                );
+            }
         } else {
             for lane in lanes(data, input)? {
                 self.write_lane(data, input, Some(&lane), &mut losses)?;
@@ -49,15 +54,9 @@ impl<'a> RawWriter<'a> {
         lane: Option<&Lane>,
         losses: &mut BTreeSet<String>,
     ) -> Result<()> {
-        let off_air = input | Session::OFF_AIR;
-        replay_input(data, |finding| {
+        let visit = |finding| {
             losses.extend(folder_reader::losses_in(&finding));
             let InputFinding::Intact(record) = finding else { return Ok(()) };
-            if record.session.input == off_air && input != off_air {
-                losses.insert(format!(
-                    "An encoder that was not on air was saved too: export that with --raw --input {off_air}."
-                ));
-            }
             match record.content {
                 _ if lane.is_some_and(|it| !it.contains(&record.session.id)) => Ok(()),
                 _ if record.session.input != input => Ok(()),
@@ -72,7 +71,11 @@ impl<'a> RawWriter<'a> {
                 Content::Bytes { bytes, .. } if self.session.is_some() => self.push(bytes),
                 _ => Ok(()),
             }
-        })?;
+        };
+        match lane {
+            Some(_) => replay_off_air(data, input, visit)?,
+            None => replay_input(data, visit)?,
+        }
         self.write_opening()
     }
 

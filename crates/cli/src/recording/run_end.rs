@@ -1,7 +1,7 @@
 //! Takes half a picture off the end of a logged run. A generation of MPEG-TS may end anywhere, and the
 //! next was never logged if the origin died or gave way. See journal 3666.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use swarmcast_media::Container;
 use swarmcast_media::ts::LastPicture;
@@ -12,6 +12,10 @@ use super::slice::Slice;
 /// Sound may go on for any time under a still picture, and is not held back for it beyond this.
 const MAX_HELD_BYTES: usize = 8 << 20;
 
+const LEFT_OUT: &str = "Where the log seems to break off within a picture, that is left out.";
+const KEPT: &str =
+    "Where the log breaks off, nothing shows that its last picture is whole. That is kept.";
+
 /// Holds back the generations that have some of the latest picture.
 #[derive(Default)]
 pub struct RunEnd {
@@ -20,8 +24,8 @@ pub struct RunEnd {
     picture: LastPicture,
     is_ts: bool,
     next: Option<GenerationId>,
-    /// Half a picture has been left out.
-    pub has_cut: bool,
+    /// What has become of pictures that did not show their ends.
+    pub notes: BTreeSet<&'static str>,
 }
 
 impl RunEnd {
@@ -54,12 +58,40 @@ impl RunEnd {
     pub fn break_off(&mut self) -> Vec<Slice> {
         let picture = std::mem::take(&mut self.picture);
         let cut = if picture.is_unfinished() { picture.bytes() } else { 0 };
-        self.has_cut |= cut > 0;
+        self.notes.extend((!picture.has_ended()).then_some(if cut > 0 { LEFT_OUT } else { KEPT }));
         let mut kept = std::mem::take(&mut self.held_bytes) - cut;
         for slice in &mut self.held {
             slice.part.bytes.truncate(kept);
             kept -= slice.part.bytes.len();
         }
         self.held.drain(..).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use swarmcast_media::{MediaTime, Part};
+    use swarmcast_proto::{Epoch, Instant};
+
+    use super::super::slice::Take;
+    use super::*;
+
+    #[test]
+    fn half_a_picture_that_sound_follows_is_named() {
+        let packet = |pid, stream_id| {
+            let start =
+                [0x47, 0x41, pid, 0x10, 0, 0, 1, stream_id, 0, 0, 0x80, 0x80, 5, 0x21, 0, 1, 0, 1];
+            Vec::from_iter(start.into_iter().chain([7; 170]))
+        };
+        let (time, start, duration) = (MediaTime::from_ticks(0), Duration::ZERO, Duration::ZERO);
+        let (came, bytes) = (Instant::ZERO, [packet(0, 0xe0), packet(1, 0xc0)].concat());
+        let part =
+            Part { rendition: 0, came, time, bytes, keyframe: true, frames: 0, start, duration };
+        let (mut end, epoch) = (RunEnd::default(), Epoch::default());
+        end.push(GenerationId { epoch, seq: 0 }, Slice::new(Take::Sent(epoch), part));
+        assert_eq!(end.break_off()[0].part.bytes.len(), 2 * 188);
+        assert!(end.notes.into_iter().eq([KEPT]));
     }
 }

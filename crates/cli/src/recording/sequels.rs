@@ -38,11 +38,21 @@ impl Folder {
         Self { path: path.into(), copied, lane: None, amended: BTreeMap::new() }
     }
 
+    pub fn of_lane(path: &Path, lane: Lane) -> Self {
+        Self { lane: Some(lane), ..Self::new(path, None) }
+    }
+
+    /// Or else it stands for a copied run, or for a lane of reserves.
+    pub fn is_whole(&self) -> bool {
+        self.copied.is_none() && self.lane.is_none()
+    }
+
+    pub fn undo_loans(&mut self) {
+        self.amended.clear();
+    }
+
     /// What stands for this `record`, which is itself unless its session has been given a sequel.
     pub fn amended<'a>(&'a self, record: &'a Record) -> &'a [Record] {
-        if self.lane.as_ref().is_some_and(|it| !it.contains(&record.session.id)) {
-            return &[];
-        }
         let amended = self.amended.get(&(record.session.id, record.offset));
         amended
             .filter(|_| !record.bytes().is_empty())
@@ -76,15 +86,20 @@ impl Folder {
     }
 }
 
-/// Tries each place where the `plan` goes on with the first keyframe that the other folder has.
-/// `ends` are the last groups of all takes. Returns whether any was mended.
-pub fn lend(folders: &mut [Folder], plan: &[Group], ends: &[Group]) -> Result<bool> {
-    let joints = Vec::from_iter(plan.windows(2).filter_map(|pair| {
-        let is_open =
-            pair[0].folder != pair[1].folder && pair[1].is_first && pair[1].twin.is_none();
-        Some([ends.iter().find(|it| is_open && it.id.take == pair[0].id.take)?, &pair[1]])
-            .filter(|groups| groups.iter().all(|it| it.is_saved()))
-    }));
+/// The first group of each take that no other folder has, after the nearest end of another folder's take.
+pub fn loose_ends(lists: &[Vec<Group>]) -> Vec<[&Group; 2]> {
+    let takes = lists.iter().flat_map(|it| it.chunk_by(|one, next| one.id.take == next.id.take));
+    let takes = takes.filter(|it| it[0].is_saved());
+    let starts = takes.clone().map(|it| &it[0]).filter(|it| it.twin.is_none());
+    let joints = starts.filter_map(|start| {
+        let ends = takes.clone().filter_map(<[Group]>::last).filter(|it| it.folder != start.folder);
+        Some([ends.min_by_key(|it| (start.start - it.end).as_micros().abs())?, start])
+    });
+    joints.collect()
+}
+
+/// Tries each of the `joints`, which are [`loose_ends`]. Returns whether any was mended.
+pub fn lend(folders: &mut [Folder], joints: &[[&Group; 2]]) -> Result<bool> {
     let mut records = vec![[Vec::new(), Vec::new()]; joints.len()];
     for (nth, folder) in folders.iter().enumerate().filter(|_| !joints.is_empty()) {
         replay_input(&folder.path, |finding| -> Result<()> {

@@ -6,14 +6,14 @@ use std::collections::BTreeMap;
 use swarmcast_proto::TimeDelta;
 use swarmcast_server::log::Logs;
 
-use super::index::Group;
+use super::index::{Group, subset};
 use super::slice::Take;
 
 /// Two origins that follow one playlist fetch a segment within this of each other, by their own clocks.
 const SAME_FETCH: TimeDelta = TimeDelta::secs(60);
 
-/// Gives each logged group its place, or removes it. Returns a note if that may have cost any video.
-pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Option<String> {
+/// Gives each logged group its place. Takes out those that have none, and returns them folder by folder.
+pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Vec<Vec<Group>> {
     let rendition = folders.iter().flatten().find_map(|it| it.generation);
     let story = logs.storyline(rendition.map_or(0, |it| it.epoch.rendition));
     let places = BTreeMap::from_iter(story.iter().map(|it| it.first).zip(1..));
@@ -21,29 +21,23 @@ pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Option<String> 
     // One folder may have begun as a copy of the other.
     keep_best_copies(folders, |it| it.generation);
     // The storyline knows the keyframes of a stream of HLS segments, but not those of the video in them.
-    keep_best_copies(folders, |it| Some((it.picture?, it.due?.ticks())).filter(|_| !it.is_saved()));
-    let mut left_out = TimeDelta::ZERO;
+    keep_best_copies(folders, |it| {
+        Some((it.picture?, it.due?.ticks())).filter(|_| !it.is_saved() && it.generation.is_none())
+    });
+    let place_of = |group: &Group| match (group.id.take, group.generation) {
+        (Take::Saved { .. }, _) => Some(0),
+        (_, Some(first)) => places.get(&first).copied(),
+        (Take::Sent(run), None) => Some(ends.range(..run).map(|(_, &end)| end).max().unwrap_or(0)),
+    };
+    let mut untold = Vec::new();
     for groups in folders {
-        groups.retain_mut(|group| {
-            let Take::Sent(run) = group.id.take else { return true };
-            let place = match group.generation {
-                Some(first) => places.get(&first).copied(),
-                None => Some(ends.range(..run).map(|(_, &end)| end).max().unwrap_or(0)),
-            };
-            left_out += if place.is_some() { TimeDelta::ZERO } else { group.length };
-            place.map(|it| group.place = it).is_some()
-        });
+        untold.push(subset(groups, |it| place_of(it).is_none()));
+        groups.retain_mut(|group| place_of(group).map(|it| group.place = it).is_some());
         for stretch in groups.chunk_by_mut(Group::is_next_in_story) {
             stretch[stretch.len() - 1].is_closed = false;
         }
     }
-    (left_out > TimeDelta::ZERO).then(|| {
-        format!(
-            "{:.1} s of the logs was left out, as the other origin may have broadcast the same. \
-             One folder with no `rewind` in it is exported whole.",
-            left_out.as_secs_f64()
-        )
-    })
+    untold
 }
 
 /// Of two folders' groups with one `name` and about one date, keeps the fuller, or else the earlier run's.
@@ -73,7 +67,6 @@ mod tests {
     use swarmcast_proto::{Epoch, Instant};
 
     use super::super::index::GroupId;
-    use super::super::join::join;
     use super::*;
 
     #[test]
@@ -90,8 +83,7 @@ mod tests {
         let mut folders = [run(0, &[9, 9, 1, 2, 3]), run(1, &[2, 3, 4])];
         folders[0][4].frames = 25;
         keep_storyline(&mut folders, Logs::default());
-        let [first, second] = folders;
-        let joined = join(second, first);
+        let joined = folders.concat();
         assert!(joined.iter().map(|it| it.picture.unwrap()[0]).eq([9, 9, 1, 2, 3, 4]));
         assert!(joined.iter().all(|it| it.frames == 50));
     }

@@ -7,13 +7,16 @@ use std::ops::Range;
 
 use swarmcast_proto::TimeDelta;
 
-use super::index::Group;
+use super::index::{Group, subset};
 use super::overlap::{Overlap, next_twins};
+use super::slice::Take;
 
 /// A picture that is shown again and again, such as an advert's, reaches both origins within this.
 pub const MAX_LAG: TimeDelta = TimeDelta::secs(10);
 /// A keyframe that comes again within this many is of a still scene. Encoders alternate between two.
 const STILL_GROUPS: usize = 2;
+/// Fewer frames of sound than this may be all that one muxer put before the other began.
+const LEAST_SOUND_FRAMES: usize = 20;
 
 /// The places of the groups that both folders have, in order.
 pub fn align(first: &mut [Group], second: &mut [Group]) -> Vec<(usize, usize)> {
@@ -27,7 +30,31 @@ pub fn align(first: &mut [Group], second: &mut [Group]) -> Vec<(usize, usize)> {
         found.sort();
         undo_steps(first, second, &found);
     }
+    // Two muxers may put a frame of sound in different groups, but both have it somewhere.
+    let heard = [&*first, second]
+        .map(|it| BTreeSet::from_iter(it.iter().flat_map(|it| &it.tracks).flatten()));
+    let has_own_sound = |group: &Group, rival: &Group, heard: &BTreeSet<_>| {
+        let mut tracks = group.tracks.iter().filter(|it| it.len() >= LEAST_SOUND_FRAMES);
+        // A rival that is cut short may not have come to that sound.
+        let is_as_long = rival.is_saved() && rival.frames >= group.frames;
+        is_as_long && tracks.any(|track| !track.iter().any(|it| heard.contains(it)))
+    };
+    found.retain(|&(ours, theirs)| {
+        let (ours, theirs) = (&first[ours], &second[theirs]);
+        !(has_own_sound(ours, theirs, &heard[1]) || has_own_sound(theirs, ours, &heard[0]))
+    });
     found
+}
+
+/// The `groups`, less those that one of the `files` has all of, at the same place.
+pub fn without_copies(groups: Vec<Group>, files: &[Vec<Group>]) -> Vec<Group> {
+    let mut copies = BTreeSet::new();
+    for file in files {
+        let twins = align(&mut file.clone(), &mut groups.clone());
+        let held = twins.into_iter().filter(|&(ours, theirs)| file[ours].holds(&groups[theirs]));
+        copies.extend(held.map(|(_, theirs)| groups[theirs].id));
+    }
+    subset(&groups, |it| !copies.contains(&it.id))
 }
 
 /// An origin's clock may have been set between two of its sessions. Looks for groups that are the same
@@ -143,6 +170,17 @@ struct Likeness {
 }
 
 impl Likeness {
+    /// A slate or a loop has the same picture at many places. Its timestamps and the clocks must then agree.
+    fn shows_place(&self, first: &[Group], second: &[Group]) -> bool {
+        let is_near = self.has_same_timestamp && size(self.lag) <= MAX_LAG;
+        self.is_unique || (is_near && first[self.ours].sound == second[self.theirs].sound)
+    }
+
+    /// Those at the same distance in the same two takes stand or fall together.
+    fn family(&self, first: &[Group], second: &[Group]) -> (Take, Take, usize) {
+        (first[self.ours].id.take, second[self.theirs].id.take, self.ours.wrapping_sub(self.theirs))
+    }
+
     fn overlap<'a>(&self, first: &'a [Group], second: &'a [Group]) -> Overlap<'a> {
         Overlap::around(first, second, (self.ours, self.theirs))
     }
@@ -194,13 +232,11 @@ fn surest_likeness(
     for it in &mut likely {
         (it.ours, it.theirs) = (it.ours + within[0].start, it.theirs + within[1].start);
     }
-    likely.retain(|it| it.is_unique || is_near(it));
+    likely.retain(|it| it.shows_place(first, second));
     likely.sort_by_key(doubt);
-    // Those at the same distance in the same two takes stand or fall together.
     let mut seen = BTreeSet::new();
     likely.retain(|it| {
-        let takes = (first[it.ours].id.take, second[it.theirs].id.take);
-        seen.insert((takes, it.ours.wrapping_sub(it.theirs))) && {
+        seen.insert(it.family(first, second)) && {
             let overlap = it.overlap(first, second);
             overlap.lies_within(within) && !overlap.diverges()
         }
@@ -217,10 +253,13 @@ fn surest_likeness(
 /// If the folders are known to `share_sound`, still pictures are the same only where their sound is.
 fn twins(first: &[Group], second: &[Group], share_sound: bool) -> Vec<(usize, usize)> {
     let mut twins = Vec::<(usize, usize)>::new();
-    for it in likenesses(first, second) {
+    let likely = likenesses(first, second);
+    let placed = likely.iter().filter(|it| it.shows_place(first, second));
+    let placed = BTreeSet::from_iter(placed.map(|it| it.family(first, second)));
+    for it in likely {
         let longer = first[it.ours].length.max(second[it.theirs].length);
         let is_same = match it.is_still {
-            true => size(it.lag) + size(it.lag) <= longer,
+            true => size(it.lag) * 2 <= longer && placed.contains(&it.family(first, second)),
             false => size(it.lag) <= MAX_LAG && it.is_mutual,
         };
         if !is_same || twins.last().is_some_and(|last| last.0 >= it.ours || last.1 >= it.theirs) {
@@ -230,7 +269,10 @@ fn twins(first: &[Group], second: &[Group], share_sound: bool) -> Vec<(usize, us
         let needs_sound = it.is_still && share_sound;
         if !overlap.diverges() && (!needs_sound || overlap.has_same_sound()) {
             let next = |&places: &_| next_twins(first, second, places);
-            twins.extend(iter::successors(Some((it.ours, it.theirs)), next));
+            let last = twins.last().copied();
+            let is_taken =
+                |it: &(usize, usize)| last.is_some_and(|last| last.0 >= it.0 || last.1 >= it.1);
+            twins.extend(iter::successors(Some(overlap.start.into()), next).skip_while(is_taken));
         }
     }
     twins

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use swarmcast_server::log::input::{Cover, InputFinding, replay_input};
+use swarmcast_server::log::input::{Cover, InputFinding, replay_input, replay_reserves};
 use swarmcast_server::log::{CopiedRun, Finding, Flaw, has_log, replay};
 
 use super::hls_input;
@@ -52,8 +52,9 @@ impl Tally {
 
 pub fn verify(args: &VerifyArgs) -> Result<()> {
     let (mut out, stream) = (io::stdout().lock(), link_file::read(&args.data)?.stream);
-    let [mut input, mut log, mut copies] = ["saved input", "log", "copy of the other origin's log"]
-        .map(|name| Tally { name, flaws: 0, is_end_known: true });
+    let [mut input, mut reserves, mut log, mut copies] =
+        ["saved input", "off-air video", "log", "copy of the other origin's log"]
+            .map(|name| Tally { name, flaws: 0, is_end_known: true });
 
     let mut sessions = Sessions::default();
     let mut segments = hls_input::Index::default();
@@ -73,6 +74,15 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         let flaw = Flaw::Damaged(len as usize);
         input.report(&Finding::Flawed { file, offset: 0, flaw }, &mut out)?;
     }
+    // Reserves are the first to give way on a full disk, which loses nothing that was on air.
+    replay_reserves(&args.data, |finding| -> Result<()> {
+        match finding {
+            InputFinding::Intact(record) => sessions.push(&record),
+            InputFinding::Other(finding) => reserves.report(&finding, &mut out)?,
+            _ => {}
+        }
+        Ok(())
+    })?;
     sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
     for (input, timeline) in segments.finish() {
         hls_input::describe_jumps(&timeline)
@@ -128,7 +138,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
     runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
     writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;
 
-    for Tally { name, flaws, .. } in [&log, &input, &copies] {
+    for Tally { name, flaws, .. } in [&log, &input, &reserves, &copies] {
         ensure!(
             *flaws == 0,
             "the {name} has flaws ({flaws}); `swarmcast export` saves what is intact"

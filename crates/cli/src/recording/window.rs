@@ -35,34 +35,51 @@ impl Window {
         self.from.is_none() && self.length.is_none()
     }
 
-    /// Those of the `groups` that it touches. There must be some.
-    pub fn select<'a>(&self, groups: &'a [Group]) -> Result<&'a [Group]> {
+    /// The groups that it touches in each of the `files`. An offset counts through them in turn. A date
+    /// is sought in them all, unless the first has the whole window.
+    pub fn select<'a>(&self, files: &'a [Vec<Group>]) -> Result<Vec<&'a [Group]>> {
+        let (mut chosen, mut total) = (Vec::new(), TimeDelta::ZERO);
+        for groups in files {
+            let from = match self.from.unwrap_or(Start::After(TimeDelta::ZERO)) {
+                Start::After(span) => Start::After(span - total),
+                date => date,
+            };
+            let own = self.select_in(groups, from);
+            chosen.extend(Some(own).filter(|it| !it.is_empty()));
+            if matches!((from, own), (Start::At(time), [first, ..]) if first.start <= time)
+                && own.iter().all(|it| it.is_closed)
+            {
+                break;
+            }
+            total += starts(groups)[groups.len() - 1] + groups[groups.len() - 1].length;
+        }
+        let began = Duration::from_micros((files[0][0].start - Instant::ZERO).as_micros() as u64);
+        ensure!(
+            !chosen.is_empty(),
+            "nothing was recorded then: there is {:.0} s of video, from {}; check --from and --for",
+            total.as_secs_f64(),
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + began)
+        );
+        Ok(chosen)
+    }
+
+    fn select_in<'a>(&self, groups: &'a [Group], start: Start) -> &'a [Group] {
         let (starts, last) = (starts(groups), groups.len() - 1);
-        let from = match self.from {
-            None => TimeDelta::ZERO,
-            Some(Start::After(span)) => span,
-            Some(Start::At(time)) => {
+        let from = match start {
+            Start::After(span) => span,
+            Start::At(time) => {
                 let nth = groups.iter().position(|it| it.end > time).unwrap_or(last);
                 starts[nth] + (time - groups[nth].start)
             }
         };
         let (total, until) = (starts[last] + groups[last].length, self.length.map(|it| from + it));
         let first = starts.partition_point(|&it| it <= from + ROUNDING).saturating_sub(1);
-        let first = match self.from {
-            Some(Start::At(time)) => {
-                first.max(groups.iter().take_while(|it| it.end <= time).count())
-            }
+        let first = match start {
+            Start::At(time) => first.max(groups.iter().take_while(|it| it.end <= time).count()),
             _ => first,
         };
         let end = starts.partition_point(|&it| until.is_none_or(|until| it + ROUNDING < until));
-        let began = Duration::from_micros((groups[0].start - Instant::ZERO).as_micros() as u64);
-        ensure!(
-            from <= total && first < end,
-            "nothing was recorded then: there is {:.0} s of video, from {}; check --from and --for",
-            total.as_secs_f64(),
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + began)
-        );
-        Ok(&groups[first..end])
+        if from <= total && first < end { &groups[first..end] } else { &[] }
     }
 }
 
@@ -84,7 +101,7 @@ pub fn starts(groups: &[Group]) -> Vec<TimeDelta> {
 }
 
 /// From one keyframe to the next by their timestamps, unless those have jumped.
-fn step(group: &Group, next: &Group) -> Option<TimeDelta> {
+pub fn step(group: &Group, next: &Group) -> Option<TimeDelta> {
     let lead = group.lead_of(next);
     let due = MediaTime::from_ticks(next.due?.ticks() - lead.unwrap_or(0));
     let earlier = PictureTime { came: group.start, due: group.due? };

@@ -411,7 +411,7 @@ fn what_two_parted_origins_both_broadcast_from_a_file_is_exported_once() {
     });
     origins.into_iter().for_each(|mut it| it.succeeds());
     assert_eq!(exported_steps(&rig, "a b", "v"), exported_steps(&rig, "a", "v"));
-    assert!(export_notes(&rig, "a b").contains("of the logs was left out"));
+    assert_eq!(export_notes(&rig, "a b"), "");
 }
 
 #[test]
@@ -473,4 +473,37 @@ fn an_end_that_has_just_been_logged_is_not_taken_for_video_that_the_input_lacks(
     origin.succeeds();
     fs::write(cover, earlier).unwrap();
     assert_eq!(export_notes(&rig, "data"), "");
+}
+
+/// How many pictures are in each file of an export of the folders `a` and `b`.
+fn pictures_by_file(rig: &Rig) -> Vec<usize> {
+    rig.output_of("export a b --output match.ts");
+    let files = ["match.ts", "match-2.ts", "match-3.ts"].map(|it| rig.path(it));
+    let count = |path: PathBuf| {
+        let probe = "-select_streams v -show_entries packet=size -of csv";
+        let output = Command::new("ffprobe").args(probe.split(' ')).arg(path).output();
+        String::from_utf8(output.unwrap().stdout).unwrap().matches("packet,").count()
+    };
+    files.into_iter().filter(|it| it.exists()).map(count).collect()
+}
+
+#[test]
+fn two_encoders_are_each_exported_whole_and_a_pipe_is_told_that_it_lacks_one() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    let first = remuxed(&footage, "-frames:v 50 -f mpegts");
+    record_pair(&rig, &[&first], &[&remuxed(&footage, "-c:v libx264 -g 25 -f mpegts")]);
+    assert_eq!(pictures_by_file(&rig), [50, 100]);
+    let piped = rig.command("export b a").output().unwrap();
+    assert!(piped.stdout == rig.output_of("export a") && piped.status.code() == Some(1));
+}
+
+#[test]
+fn the_same_pictures_with_another_commentary_are_no_copy() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    let [one, other] =
+        ["", "-c:a aac -af volume=0.5 "].map(|it| remuxed(&footage, &format!("{it}-f mpegts")));
+    record_pair(&rig, &[&one], &[&other]);
+    assert_eq!(pictures_by_file(&rig), [100, 100]);
 }

@@ -37,6 +37,11 @@ impl LastPicture {
         self.pid.map_or(0, |_| self.bytes)
     }
 
+    /// Whether it is known to be whole, or there is none.
+    pub fn has_ended(&self) -> bool {
+        self.pid.is_none() || self.end.is_reached() == Some(true)
+    }
+
     /// Whether it is cut short, if nothing more comes.
     pub fn is_unfinished(&self) -> bool {
         self.pid.is_some() && !self.is_followed && !self.end.is_reached().unwrap_or(!self.shows_end)

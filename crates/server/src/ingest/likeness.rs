@@ -87,12 +87,6 @@ impl Likeness {
         };
         (!self.0.iter().any(is_rival)).then_some(TimeDelta::millis(best))
     }
-
-    /// Whether they look and sound the same throughout at one of these `lags`, as two copies of a slate do.
-    pub fn agrees_at(&self, lags: RangeInclusive<TimeDelta>) -> bool {
-        let mut near = self.0.iter().filter(|it| lags.contains(&TimeDelta::millis(it.0)));
-        near.any(|(_, fit)| fit.overlap_ms >= BLOCK_MS && fit.is_good())
-    }
 }
 
 impl Fit {
@@ -272,8 +266,6 @@ mod tests {
         let card = likeness(["smptebars", "sine"], ["smptebars", "sine"], 3);
         let unrelated = likeness(["testsrc2", NOISE], [LIFE, "anoisesrc=seed=2"], 3);
         assert_eq!([&card, &unrelated].map(|it| lag_ms(it, 0)), [None; 2]);
-        let agrees = |it: Likeness| it.agrees_at(TimeDelta::ZERO..=TimeDelta::secs(4));
-        assert_eq!([card, unrelated].map(agrees), [true, false]);
     }
 
     #[test]

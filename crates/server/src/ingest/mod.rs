@@ -56,7 +56,6 @@ pub use self::error::IngestError;
 use self::file::Recording;
 use self::file_start::FileStart;
 pub use self::ladder::Rung;
-pub use self::likeness::{Excerpt, Likeness};
 use self::operator::Operator;
 use self::relief::{Relief, Standing};
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};

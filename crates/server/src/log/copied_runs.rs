@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
-use swarmcast_proto::{Epoch, Generation, Manifest, StreamKey, TimeDelta};
+use swarmcast_proto::{Epoch, Generation, Manifest, StreamKey};
 
 use super::archive::copies_in;
 use super::disk::Disk;
@@ -21,10 +21,9 @@ pub fn runs_held(data: &Path, stream: &StreamKey) -> Vec<Epoch> {
 /// One of the other origin's runs.
 #[derive(Clone)]
 pub struct CopiedRun {
-    run: Epoch,
+    /// The epoch of its first rendition.
+    pub run: Epoch,
     segments: Range<u64>,
-    /// Those of its keyframes, since 1970.
-    pub dates: Vec<TimeDelta>,
 }
 
 impl CopiedRun {
@@ -39,10 +38,8 @@ impl CopiedRun {
                 Step::Record(record, place) => {
                     let Some(manifest) = Manifest::of_record(record) else { return Ok(()) };
                     let (run, segments) = (manifest.id.epoch.run(), place.segment..place.segment);
-                    let own = runs.entry(run).or_insert(Self { run, segments, dates: Vec::new() });
+                    let own = runs.entry(run).or_insert(Self { run, segments });
                     own.segments.end = place.segment.saturating_add(1);
-                    let zero_s = manifest.clock_zero_s().and_then(|it| u32::try_from(it).ok());
-                    own.dates.extend(zero_s.map(|it| TimeDelta::secs(it.into()) + manifest.time));
                 }
                 Step::Found(it) => damage.push(it),
             }

@@ -12,6 +12,22 @@ use super::disk::{Disk, Folder};
 /// The note that the oldest segments were deleted. It never changes, so a live copy cannot miss it.
 const OLDEST: &str = "oldest.trimmed";
 
+/// The note that any segment may go whose input is saved. A copy that is taken meanwhile can miss the
+/// other notes, so this one is made well before, and never changes. See journal 3832.
+const COVERED: &str = "covered.trimmed";
+
+/// Says that covered segments are about to be deleted. A disk that is too full for that only loses the note.
+pub fn announce(disk: &Folder) {
+    if !is_announced(disk) {
+        let _ = File::create(disk.path().join(COVERED));
+    }
+}
+
+/// Whether the origin has said that it would delete covered segments.
+pub fn is_announced(disk: &Folder) -> bool {
+    disk.path().join(COVERED).exists()
+}
+
 /// Deletes the oldest segment. The note is durable first.
 pub fn remove_oldest(disk: &mut Folder, segment: u64) -> io::Result<()> {
     let note =

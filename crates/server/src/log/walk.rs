@@ -7,6 +7,7 @@ use std::path::Path;
 use super::disk::{Disk, Folder};
 use super::ends::EndsFile;
 use super::frame::{Piece, pieces};
+use super::input::Cover;
 use super::segments::torn_bytes;
 use super::{Finding, Flaw, LogError, trim};
 
@@ -66,7 +67,7 @@ pub fn walk<E: From<LogError>>(
         match previous.replace(number) {
             None if number > wanted.start => {
                 let is_explained = trim::explains_beginning(disk)
-                    || trim::explains(disk, wanted.start..number)
+                    || was_trimmed(data, disk, wanted.start..number)
                     || !ends_file.notes_deletions();
                 visit(match is_explained {
                     true => Step::Found(Finding::BeginningGone),
@@ -74,7 +75,7 @@ pub fn walk<E: From<LogError>>(
                 })?;
             }
             Some(previous) if previous + 1 < number => {
-                visit(if trim::explains(disk, previous + 1..number) {
+                visit(if was_trimmed(data, disk, previous + 1..number) {
                     Step::Found(Finding::Trimmed)
                 } else if !disk.path_of(previous).exists() {
                     // Retention deletes the oldest first. Any other loss is a hole.
@@ -115,4 +116,15 @@ pub fn walk<E: From<LogError>>(
         visit(Step::Found(Place { segment: last, file, offset: 0 }.flawed(Flaw::CutShort)))?;
     }
     Ok(())
+}
+
+/// Whether all of the `missing` segments were deleted on purpose, or were due to be and are not needed.
+fn was_trimmed(data: &Path, disk: &Folder, mut missing: Range<u64>) -> bool {
+    let covers =
+        if trim::is_announced(disk) { Cover::with_input_in(data, &[]) } else { Vec::new() };
+    trim::explains(disk, missing.clone())
+        || missing.all(|number| {
+            covers.iter().any(|it| !it.is_partial && it.log.contains(&number))
+                || trim::explains(disk, number..number + 1)
+        })
 }

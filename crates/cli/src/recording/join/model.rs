@@ -10,6 +10,8 @@ use swarmcast_proto::{Epoch, Instant};
 use super::super::holes::open_holes;
 use super::super::index::GroupId;
 use super::super::slice::Take;
+use super::super::twins::move_back;
+use super::tests::pictures;
 use super::*;
 
 const SEEDS: u64 = 400;
@@ -62,7 +64,7 @@ impl Folder {
                 end: came + LENGTH,
                 length: LENGTH,
                 frames: 50,
-                picture_bytes: 50_000,
+                pictures: pictures(self.encoder << 16 | nth, 50),
                 is_closed: true,
                 ..Group::new(self.number, GroupId { take, came, nth })
             });
@@ -73,7 +75,8 @@ impl Folder {
     /// Half of the last group has come.
     fn break_off(&mut self) -> &mut Group {
         let last = self.groups.last_mut().unwrap();
-        (last.length, last.frames, last.picture_bytes) = (TimeDelta::secs(1), 25, 25_000);
+        (last.length, last.frames) = (TimeDelta::secs(1), 25);
+        last.pictures.truncate(25);
         last.end = last.start + last.length;
         last
     }
@@ -106,7 +109,7 @@ impl Folder {
                 self.reconnect(span.end);
             }
             Fault::LostDatagrams => {
-                self.record(span).iter_mut().step_by(2).for_each(|it| it.picture_bytes -= 1_288);
+                self.record(span).iter_mut().step_by(2).for_each(|it| it.pictures[9].bytes -= 188);
             }
         }
     }
@@ -146,12 +149,12 @@ fn play(random: &mut ChaCha8Rng, folders: &mut [Folder; 2], faults: &[Fault]) ->
     story
 }
 
-fn in_either_order(folders: &[Folder; 2]) -> [Vec<Group>; 2] {
+fn in_either_order(folders: &[Folder; 2]) -> [Joined; 2] {
     [[0, 1], [1, 0]].map(|[first, second]| {
         let named = |nth: usize, folder| {
-            folders[nth].groups.iter().map(|it| Group { folder, ..it.clone() }).collect()
+            Vec::from_iter(folders[nth].groups.iter().map(|it| Group { folder, ..it.clone() }))
         };
-        join(named(first, 0), named(second, 1))
+        join([&mut named(first, 0), &mut named(second, 1)], first)
     })
 }
 
@@ -187,7 +190,14 @@ fn one_encoders_match_is_joined_whole_and_once_after_whatever_came_before_it() {
         let [start, resumed] = [0, earlier as usize].map(|it| &folders[0].groups[it]);
         let may_be_the_match = earlier > 0 && start.is_saved() && resumed.id.nth >= earlier;
         let earlier = if may_be_the_match { 0 } else { earlier };
-        for mut joined in in_either_order(&folders) {
+        for Joined { main: mut joined, apart } in in_either_order(&folders) {
+            // Nothing sure places a run of the log before what only the other origin has.
+            let (run, copies) =
+                apart.concat().into_iter().partition::<Vec<_>, _>(|it| !it.is_saved());
+            joined.splice(..0, run);
+            let is_unlike =
+                |it: &Group| it.picture.unwrap()[9] == 1 || it.pictures[9].bytes < 1_000;
+            assert!(copies.iter().all(is_unlike), "{seed}: {story}");
             joined.iter_mut().filter(|_| may_be_the_match).for_each(|it| it.id.nth %= EARLIER);
             let expected = Vec::from_iter((EARLIER..EARLIER + earlier).chain(0..GROUPS));
             assert_eq!(
@@ -196,26 +206,30 @@ fn one_encoders_match_is_joined_whole_and_once_after_whatever_came_before_it() {
                 "{seed}: {story}"
             );
             let film = &joined[earlier as usize..];
-            assert!(film.iter().all(|it| it.picture_bytes == 50_000), "{seed}: {story}");
+            assert!(
+                film.iter().all(|it| it.pictures == pictures(it.id.nth, 50)),
+                "{seed}: {story}"
+            );
             assert!(film.windows(2).all(|it| it[0].lead_of(&it[1]).is_some()), "{seed}: {story}");
         }
     }
 }
 
 #[test]
-fn two_encoders_leave_no_moment_out_and_none_twice() {
+fn each_of_two_encoders_has_a_file_with_all_of_its_groups() {
     let [shown, hidden] = [false, true].map(|is_hidden| Fault::LostSource { is_hidden });
     for seed in 0..SEEDS {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let clocks = [TimeDelta::ZERO, TimeDelta::millis(random.random_range(-90..90))];
         let mut folders = [0, 1].map(|nth| Folder::new(nth, nth as u32, clocks[nth], true));
         let story = play(&mut random, &mut folders, &[Fault::Restart, shown, hidden]);
-        for joined in in_either_order(&folders) {
-            // A group that broke off is cut where the other encoder's takes over.
-            let mut pairs = joined.windows(2).filter(|it| it[0].frames < 50);
-            assert!(pairs.all(|it| it[0].id.nth == it[1].id.nth), "{seed}: {story}");
-            let whole = joined.iter().filter(|it| it.frames == 50).map(|it| it.id.nth);
-            assert_eq!(Vec::from_iter(whole), Vec::from_iter(0..GROUPS), "{seed}: {story}");
+        for Joined { main, apart } in in_either_order(&folders) {
+            for (file, folder) in [main, apart.concat()].iter().zip(&folders) {
+                assert!(
+                    file.iter().map(|it| it.id).eq(folder.groups.iter().map(|it| it.id)),
+                    "{seed}: {story}"
+                );
+            }
         }
     }
 }

@@ -83,6 +83,9 @@ impl Recording {
         let excess_of = |log| (bytes_in(log) + bytes_in(&input) + slack).saturating_sub(limit);
         let log_share = self.log_share(limit, &log);
         let over_share = bytes_in(&log).saturating_sub(log_share);
+        if bytes_in(&log) + bytes_in(&input) > limit / 4 * 3 && !input.is_empty() {
+            trim::announce(&self.log);
+        }
         // Log that is older than all of its input is the oldest video, which is due to go anyway.
         let covers = self.covers_from(input.first().map_or(0, |it| it.0));
         self.trim_under(&covers, excess_of(&log).min(over_share), sweep)?;
@@ -128,6 +131,7 @@ impl Recording {
 
     /// Reads back the input that the next trimming will depend on.
     pub fn prepare_to_trim(&mut self, sweep: &mut Sweep) -> io::Result<()> {
+        trim::announce(&self.log);
         self.trim_under(&self.covers_from(0), 0, sweep)
     }
 
@@ -149,6 +153,7 @@ impl Recording {
                 _ if wanted == 0 => break,
                 Verdict::Pending => sweep.is_pending = true,
                 Verdict::Sound => {
+                    trim::announce(&self.log);
                     match freed == bytes_in(&log[..nth]) {
                         true => trim::remove_oldest(&mut self.log, number)?,
                         false => trim::remove(&mut self.log, number)?,

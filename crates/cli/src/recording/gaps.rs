@@ -1,0 +1,101 @@
+//! Finds and measures what a recording lacks. Video that was held up on its way arrives late, and a
+//! backlog all at once, so each group is dated by the promptest of its stream. See journal 4151.
+
+use std::ops::Range;
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::index::Group;
+use super::window::{starts, step};
+
+/// An encoder's clock and an origin's run this nearly alike.
+const DRIFT: f64 = 2e-4;
+/// Two connections of one encoder are this nearly as prompt.
+const JITTER: TimeDelta = TimeDelta::secs(1);
+/// A group that lacks this much of its pictures has a hole in it.
+const LEAST_SKIP: TimeDelta = TimeDelta::millis(250);
+
+/// When each of the `groups` would have begun and ended coming, had nothing held it up.
+pub fn prompt_spans(groups: &[Group]) -> Vec<Range<Instant>> {
+    let mut dates = Vec::from_iter(groups.iter().map(|it| it.start));
+    let steps = groups.windows(2).map(|it| step(&it[0], &it[1]).unwrap_or(it[0].length));
+    let steps = Vec::from_iter(steps.enumerate());
+    for &(nth, step) in &steps {
+        if groups[nth].runs_into(&groups[nth + 1]) && !groups[nth].has_jump {
+            dates[nth + 1] = dates[nth + 1].min(dates[nth] + step.scaled(1.0 + DRIFT));
+        }
+    }
+    for &(nth, step) in steps.iter().rev() {
+        if groups[nth].lead_of(&groups[nth + 1]).is_some() {
+            dates[nth] = dates[nth].min(dates[nth + 1] - step.scaled(1.0 - DRIFT));
+        }
+    }
+    (0..groups.len()).map(|nth| dates[nth]..dates[nth] + played(groups, nth)).collect()
+}
+
+/// How long the pictures of the `nth` group last at the rate of the one before, which leaves out any hole.
+fn played(groups: &[Group], nth: usize) -> TimeDelta {
+    let group = &groups[nth];
+    let before = groups[..nth].last().filter(|it| it.runs_into(group) && it.frames > 1);
+    let rate = |it: &Group| it.length.scaled(f64::from(group.frames) / f64::from(it.frames));
+    before.filter(|_| group.frames > 0).map_or(group.length, rate).min(group.length)
+}
+
+/// The times at which the `groups` may lack something, but for before the first and after the last.
+pub fn holes(groups: &[Group]) -> Vec<Range<Instant>> {
+    let spans = prompt_spans(groups);
+    let holes = groups.iter().zip(&spans).enumerate().filter_map(|(nth, (group, span))| {
+        let next = groups.get(nth + 1).map(|it| (it, spans[nth + 1].start));
+        let has_skip = group.length - (span.end - span.start) > LEAST_SKIP;
+        let until = next.map_or(span.end, |(_, start)| start);
+        if group.is_damaged || (group.is_closed && (group.has_jump || has_skip)) {
+            return Some(span.start..until.max(span.end));
+        }
+        next.filter(|(next, _)| !group.runs_into(next))?;
+        Some(span.end.min(until)..span.end.max(until))
+    });
+    holes.collect()
+}
+
+/// A sentence for each place at which the video does not simply go on.
+pub fn describe_breaks(groups: &[Group]) -> impl Iterator<Item = String> {
+    let (spans, starts) = (prompt_spans(groups), starts(groups));
+    let breaks = groups.windows(2).enumerate().filter(|(_, it)| !it[0].runs_into(&it[1]));
+    breaks.map(move |(nth, pair)| {
+        let by_dates = spans[nth + 1].start - spans[nth].end;
+        let by_timestamps = pair[0].step_to(&pair[1]).map(|it| it - (spans[nth].end - spans[nth].start));
+        let exact = by_timestamps.filter(|&it| (by_dates - JITTER..by_dates + JITTER).contains(&it));
+        let (missing, at) = (exact.unwrap_or(by_dates).as_secs_f64(), starts[nth + 1].as_secs_f64());
+        let about = if exact.is_some() { "" } else { "about " };
+        match missing >= 0.05 && pair.iter().all(Group::is_saved) {
+            true => format!("Before {at:.0} s, {about}{missing:.1} s was not recorded."),
+            false => format!(
+                "At {at:.0} s there is a break in the recording. Nothing shows how much, if any, was not recorded."
+            ),
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::join::tests::{take, with_encoders_timestamps};
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_comes_at_once_is_not_counted_as_missing() {
+        let mut groups = [take(0, 0..6, 0, |it| it), take(0, 8..30, 0, |it| it)].concat();
+        let resumed = groups[16].start;
+        groups[6..16].iter_mut().for_each(|it| (it.start, it.end) = (resumed, resumed));
+        assert!(describe_breaks(&groups).eq(["Before 11 s, about 5.0 s was not recorded."]));
+        let groups = with_encoders_timestamps(groups);
+        assert!(describe_breaks(&groups).eq(["Before 11 s, 5.0 s was not recorded."]));
+    }
+
+    #[test]
+    fn an_end_that_was_held_up_does_not_hide_the_gap_after_it() {
+        let mut groups = [take(0, 0..6, 0, |it| it), take(0, 10..20, 0, |it| it)].concat();
+        groups[5].start += TimeDelta::secs(8);
+        groups[5].end += TimeDelta::secs(8);
+        assert!(describe_breaks(&groups).eq(["Before 11 s, about 9.0 s was not recorded."]));
+    }
+}
