@@ -1186,6 +1186,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4100. An HLS segment is known by its bytes](4100-an-hls-segment-is-known-by-its-bytes.md)
 - [4101. Loose playlists and cookies](4101-loose-playlists-and-cookies.md)
 - [4102. A viewer in another folder checks each segment](4102-another-folder-is-checked.md)
+- [4150. An export never splices two encoders](4150-two-encoders-are-never-spliced.md)
+- [4151. The length of a gap](4151-the-length-of-a-gap.md)
+- [4152. Which of a reserve is exported](4152-video-beside-a-hole.md)
 - [4200. AAC that says more than an ADTS header can](4200-aac-that-says-more-than-adts.md)
 - [4201. What only a container says of a picture](4201-what-only-a-container-says.md)
 - [4202. No slides under a ladder](4202-no-slides-under-a-ladder.md)
