@@ -17,10 +17,18 @@ They worked only for progressive H.264 with no B-frames. A filler could land wit
 | Closing ffmpeg's input at each slide, which frees all that it holds | The next ffmpeg gives no sound before its first picture, which it holds in turn. |
 | Passing the encoder's own slides to every rung | They can be joined only at a keyframe, and nothing bounds their size. |
 
-**One rule had to change.** Sound waited for the newest picture that ffmpeg held, so it waited for good behind slides that kept coming. It now waits 3.5 s for the oldest.
+**One rule had to change.** Sound waited for the newest picture that ffmpeg held, so it waited for good behind slides that kept coming. It now waits for the oldest, and for less time. All these ran on a machine with twice as much work as cores.
 
-**The cost.** Of 147 pictures of motion mixed with slides, a viewer now got 136 to 141, in one run of each of four inputs, where H.264 had all. It got 750 or 751 of 751 frames of sound, and the export had every picture.
-The last two to five pictures before a dropout of over 3.5 s are left out, as they always were in H.265. Rungs can differ by one of those.
+| Sound waits | Worst delay, motion and slides | Worst delay, a dropout | Viewers who stepped down in a still, and skipped |
+|---|---|---|---|
+| With fillers, in 0.6.0 | 2.4 to 5.2 s | 4.8 or 5.1 s, in this row and the next | 0 of 4 |
+| 3.5 s | 4.9 to 7.0 s | | 2 of 16 |
+| 2 s, chosen | 4.7 to 5.2 s | 3.7 s | 0 of 20 |
+
+A viewer can still change rung only at a keyframe. So one that steps down during a still skips until pictures return.
+
+**The cost.** Of 147 pictures of motion mixed with slides, a viewer now got 135 to 142, in five runs of each of four inputs, where H.264 had all. It got 750 or 751 of 751 frames of sound, and the export had every picture.
+The last two to five pictures before a dropout of over 2 s are left out, as they always were in H.265. Rungs can differ by one of those.
 
 **The gain.** The picture in two parts has none spoilt. ffmpeg 7.1's late start was not tried again.
 

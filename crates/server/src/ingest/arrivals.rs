@@ -19,8 +19,9 @@ const MAX_FRAME_TICKS: i64 = 18_000;
 pub const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
 /// It has hung if this many frames have come since its last output, and it still gives none.
 const HANG_FRAMES: usize = 50;
-/// Sound over a still waits this long for pictures that ffmpeg holds. Any longer, and viewers would skip it.
-const MAX_HOLD: TimeDelta = TimeDelta::millis(3_500);
+/// Sound over a still waits this long for pictures that ffmpeg holds, as it does in the packager.
+/// Any longer, and viewers would take its age for a slow link, and step down. See journal 4202.
+const MAX_HOLD: TimeDelta = TimeDelta::millis(2_000);
 /// If ffmpeg puts no sound out over a still, no more of it than this is remembered.
 const MAX_LONE_SOUNDS: usize = 4_096;
 
@@ -183,7 +184,7 @@ mod tests {
 
     #[test]
     fn pictures_that_are_held_keep_their_date_until_they_are_given_up() {
-        assert_eq!(over_a_still(5, 75), (at(160), None));
+        assert_eq!(over_a_still(5, 50), (at(160), None));
         let (date, stale) = over_a_still(5, 300);
         assert_eq!((date, stale.unwrap().ticks_after(output_of(9))), (at(12_000), ROUNDING_TICKS));
     }
