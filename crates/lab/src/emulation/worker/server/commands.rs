@@ -47,6 +47,7 @@ impl Commands<'_> {
         let stream = &self.context.world.scenario.stream;
         let rates: Vec<_> = stream.renditions.iter().copied().map(rate).collect();
         origin.args(stream.is_declared.then(|| format!("--bitrate={}", rates.join(","))));
+        origin.args((rates.len() > 1).then_some("--input-delay=0"));
         let pipes: Vec<_> =
             (0..rates.len()).map(|it| self.scratch.join(format!("rendition-{it}"))).collect();
         origin.args(pipes.iter().flat_map(|pipe| [Path::new("--input"), pipe]));
