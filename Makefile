@@ -234,6 +234,12 @@ compare-hls: browser-rig
 receive-cost: browser-rig
 	$(SEALED) node web/test/receive-cost.js
 
+# What Chromium 87 and 102 take and give at 8 Mbit/s, with 1% and 5% loss.
+.PHONY: television-rates
+television-rates: browser-rig
+	@scripts/setup.sh engines
+	$(SEALED) node web/test/television-rates.js "Chromium 87" "Chromium 102"
+
 # make tab-cost [VIEWERS=16] [DURATION=30]: where a tab's processor time and upload go.
 .PHONY: tab-cost
 tab-cost: browser-rig

@@ -1,14 +1,18 @@
 // What televisions' Chromiums take and give at 8 Mbit/s, on lines that lose packets.
 // One is fed by three apps. Or three of them share an origin that can send two copies.
 
+import { execFileSync } from "node:child_process";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Origin, SWARMCAST } from "./rig/broadcast.js";
-import { FRAMES_PER_S, loadClip } from "./rig/clip.js";
+import { FRAMES_PER_S, clipPath, splitFrames } from "./rig/clip.js";
 import { ENGINES, ReportingSite } from "./rig/engines.js";
 import { Stage } from "./rig/stage.js";
 
-const [KBPS, SETTLING_S, MEASURED_S] = [8000, 25, 30];
-const frames = loadClip(80, 2, KBPS);
+const [SETTLING_S, MEASURED_S] = [15, 20];
+/** The test pattern needs noise to fill 8 Mbit/s. */
+const ENCODING = `-v error -i ${clipPath(120)} -t 55 -vf noise=alls=12:allf=t -c:a copy -c:v libx264
+  -preset superfast -tune zerolatency -g 50 -sc_threshold 0 -b:v 8M -maxrate 8M -bufsize 4M -f mpegts -`;
+const frames = splitFrames(execFileSync("ffmpeg", ENCODING.split(/\s+/), { maxBuffer: 1e8 }));
 
 function describe({ looks }, since) {
   const [first, last] = [looks.find(({ at }) => at >= since), looks.at(-1)];
@@ -22,7 +26,7 @@ async function measure(engine, loss, apps, televisions) {
   const stage = new Stage({ after() {} });
   const line = { delay_ms: 10, loss, kbps: 30_000, filters: true };
   const host = await stage.host({ delay_ms: 10, loss });
-  const origin = await Origin.start(host, frames, ["--cap", "22Mbit", "--repackage"]);
+  const origin = await Origin.start(host, frames, ["--cap", "25Mbit", "--repackage"]);
   for (let nth = 0; nth < apps; nth++) {
     const command = ["watch", origin.link, "--output", "/dev/null", "--no-port-mapping"];
     (await stage.host(line)).spawn(SWARMCAST, command, { stdio: "ignore" });
