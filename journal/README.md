@@ -1201,6 +1201,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4300. One script for old engines and new](4300-one-script-for-old-engines.md)
 - [4301. One speed on televisions and in WebKit](4301-one-speed.md)
 - [4302. Two old pictures that no page can remove](4302-two-old-pictures-that-stay.md)
+- [4303. What old data channels carry](4303-what-old-data-channels-carry.md)
 - [4400. The shipped servers behind a gateway](4400-the-shipped-servers-behind-a-gateway.md)
 
 <!-- End of the list. -->
