@@ -431,6 +431,27 @@ fn a_segment_far_beyond_its_variants_rate_is_reported_and_left_to_the_cdn() {
 }
 
 #[test]
+fn a_segment_that_comes_cut_short_after_a_sound_one_is_not_sent_to_viewers() {
+    use swarmcast_media::ts::samples::{VIDEO_PID, pes};
+    let pictures = |numbers: std::ops::Range<u64>| {
+        let picture = |it| pes(VIDEO_PID, true, Some((3_600 * it, 3_600 * it)), &[]);
+        Vec::from_iter(numbers.flat_map(picture))
+    };
+    let mut rig = Rig::start(None);
+    rig.put_master("a");
+    for (nth, count) in [(0, 25), (1, 12), (2, 25)] {
+        let bytes = pictures(25 * nth..25 * nth + count);
+        rig.put(&format!("/live/a-{nth}.ts"), "200 OK", bytes.clone());
+        rig.list("a", nth);
+        match count {
+            25 => rig.until(|rig| whole_objects(&rig.stream).iter().any(|it| it.1 == bytes)),
+            _ => rig.expect_notice("came empty, cut short or unreadable"),
+        }
+    }
+    assert_eq!(whole_objects(&rig.stream).len(), 2);
+}
+
+#[test]
 fn a_fresh_token_for_a_troubled_variant_does_not_start_the_others_again() {
     let mut rig = Rig::start(None);
     let put_master = |rig: &Rig, token: &str| {
