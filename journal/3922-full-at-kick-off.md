@@ -7,3 +7,5 @@
 A fix belongs in the core: a viewer should not leave as underfed before it has heard of any generation.
 
 **Test.** `player/waiting_pages_are_told_full_at_kick_off.mjs`, which shows it on some runs.
+
+**Since then.** It was fixed later, in that way.
