@@ -7,3 +7,5 @@
 No fix was tried. The hold protects those who are watching, and it is longer than nginx waits for an answer. Saying `busy` would be truer, but would still be a 503.
 
 **The test** is `core/idle_edge_is_full_at_a_takeover.py`.
+
+**Since then.** Such a player is now told `busy`.

@@ -28,6 +28,7 @@ use std::ops::Range;
 pub(crate) use self::lease_length::longest_under;
 pub use self::leases::EdgeStats;
 pub use self::object::{ObjectName, max_object_len, span_for};
+pub(crate) use self::parting::{Carried, Moves, Parting};
 pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
 pub use self::request_limit::requests_per_second;

@@ -3,6 +3,7 @@
 //! The viewer keeps the proof of its own place, so that it outlives the origin that gave it. Both
 //! origins of a pair have the same key, and so each can check what the other issued.
 
+use super::parting::{Side, Tie};
 use crate::place_keys::PlaceKeys;
 use crate::wire::{Message, Place};
 use crate::{Epoch, Instant, TimeDelta};
@@ -92,9 +93,19 @@ impl Places {
         self.last_seniority
     }
 
-    /// `place`, as issued by the present run.
-    pub fn issue(&self, place: Place) -> Place {
-        self.vouch_for(Place { run: self.run.map_or(0, |(run, _)| self.mark(run)), ..place })
+    /// The origin that makes the present run.
+    pub fn side(&self) -> Side {
+        if self.run.is_some_and(|(run, _)| run.is_standby()) {
+            Side::Standby
+        } else {
+            Side::Primary
+        }
+    }
+
+    /// `place`, as issued by the present run. Only its tag says which side it is `tied_to`.
+    pub fn issue(&self, place: Place, tied_to: Option<Side>) -> Place {
+        let place = Place { run: self.run.map_or(0, |(run, _)| self.mark(run)), ..place };
+        Place { tag: self.tag(place, tied_to).unwrap_or(0), ..place }
     }
 
     /// What some other tracker would put as the run of its places.
@@ -104,11 +115,14 @@ impl Places {
 
     /// `place`, as issued by the run that it names.
     pub fn vouch_for(&self, place: Place) -> Place {
-        Place { tag: self.tag(place).unwrap_or(0), ..place }
+        Place { tag: self.tag(place, None).unwrap_or(0), ..place }
     }
 
-    pub fn is_genuine(&self, place: &Place) -> bool {
-        Some(place.tag) == self.tag(*place)
+    /// `None` if `place` is not genuine.
+    pub fn tie_of(&self, place: &Place) -> Option<Tie> {
+        let mut sides = [None, Some(Side::Primary), Some(Side::Standby)].into_iter();
+        let side = sides.find(|&it| Some(place.tag) == self.tag(*place, it))?;
+        Some(Tie { side, date: place.date })
     }
 
     pub fn is_of_another_run(&self, place: &Place) -> bool {
@@ -131,9 +145,9 @@ impl Places {
         self.last_seniority = self.last_seniority.max(place.seniority);
     }
 
-    fn tag(&self, place: Place) -> Option<u64> {
+    fn tag(&self, place: Place, tied_to: Option<Side>) -> Option<u64> {
         let mut message = Message::default();
-        message.field(&Place { tag: 0, ..place });
+        message.field(&Place { tag: tied_to.map_or(0, |it| it as u64 + 1), ..place });
         let hash = blake3::keyed_hash(&self.keys.of_date(place.date)?, &message);
         hash.as_bytes().first_chunk().copied().map(u64::from_le_bytes)
     }

@@ -2,12 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::parting::{Moves, Ties};
 use crate::{Rate, TimeDelta};
 
 /// How much of the edge's budget one tracker may grant.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EdgeShare {
     pub for_anyone: Rate,
+    /// It lets nobody in beyond this, which is little more than it last reported. So it can have used little
+    /// more, should it be lost. `None` for an origin's own frontend, which is never lost to it.
+    pub ceiling: Option<Rate>,
     /// For those who hold places. It is more by the places of trackers that have been lost: their
     /// holders draw the same wherever they renew.
     pub for_places: Rate,
@@ -15,8 +19,9 @@ pub(crate) struct EdgeShare {
     pub left_by_others: Rate,
     /// Trackers have been lost with places.
     pub has_lost_places: bool,
-    /// The other origin is not heard. Its places are then in nobody's share, until their holders show them.
-    pub is_parted: bool,
+    /// It is set while the other origin is not heard. That one's places are then in nobody's share, until their
+    /// holders show them.
+    pub ties: Option<Ties>,
     /// How long ago the tracker that was lost last was heard, and so stopped counting for the bill.
     pub lost_for: Option<TimeDelta>,
     /// What no tracker has leased.
@@ -34,10 +39,7 @@ pub(crate) struct LeaseUse {
     pub places: Rate,
     /// The same for its leases there that have no place.
     pub unplaced: Rate,
-    /// The same for all that it has ever issued to newcomers.
-    pub issued: Rate,
-    /// The same for all whose leases have run out, so that their holders may have gone elsewhere.
-    pub lapsed: Rate,
+    pub moves: Moves,
     /// What a new place on the best rendition would take.
     pub new_place: Rate,
     /// Its leases on the origin's own port.

@@ -25,8 +25,10 @@ pub(super) struct StreamStatus {
 /// From the stream to the frontend: two origins share one edge's budget.
 pub(super) struct PartnerStatus {
     pub is_heard: bool,
-    /// What it last gave as its [`LeaseStatus::places_on_edge`].
-    pub places_on_edge: Rate,
+    /// It hears us as well. Otherwise it is keeping to its own share of the budget, and so must we.
+    pub is_in_touch: bool,
+    /// What it last gave as its [`LeaseStatus::places_on_edge`], if it has ever been heard.
+    pub places_on_edge: Option<Rate>,
 }
 
 /// From the frontend to the stream, for its heartbeats.

@@ -247,14 +247,17 @@ impl SeparateTracker {
         let report = Report {
             stamp: now.as_micros(),
             hears_both_origins: self.origins.iter().all(|it| it.is_heard(now)),
-            edge_share: shares.map(|it| it.edge.for_anyone).max().unwrap_or_default(),
+            edge_share: shares.clone().map(|it| it.edge.for_anyone).max().unwrap_or_default(),
+            edge_ceiling: shares.filter_map(|it| it.edge.ceiling).max().unwrap_or_default(),
             leases: self.frontend.lease_use(now),
             has_viewers_outside_swarms: self.frontend.has_viewers_outside_swarms(now, renditions),
             needs_small_mtu: self.needs_small_mtu,
             has_told_of_end: self.frontend.has_told_of_end(now),
             ..Report::default()
         };
-        self.origins.iter_mut().for_each(|it| it.report(report));
+        for (index, origin) in self.origins.iter_mut().enumerate() {
+            origin.report(Report { is_following: self.followed == Some(index), ..report });
+        }
         for place in self.frontend.take_claimed_places() {
             self.send_to_followed(&ToOrigin::PlaceClaimed(place));
         }

@@ -18,6 +18,7 @@ mod memory;
 mod neighbours;
 mod no_peers;
 mod origin_disasters;
+mod partitions;
 mod places;
 mod relays;
 mod renditions;

@@ -6,7 +6,8 @@ use crate::failover::{active, pair_with};
 use crate::places::longest_still;
 use crate::rig::*;
 use crate::trackers::{
-    EDGE_BUDGET, TRACKER_CAP, cut, full_edge, good_key, join_the_edge, secs, servers, tracker,
+    EDGE_BUDGET, TRACKER_CAP, cut, full_edge, good_key, join_the_edge, name_trackers, secs,
+    servers, tracker,
 };
 
 /// A pair, two trackers, and four viewers on an edge that has room for fifteen. The origins' own ports serve nobody.
@@ -31,7 +32,6 @@ fn edge_with_room() -> Swarm {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_newcomer_gets_on_an_idle_edge_after_a_tracker_and_the_origin_have_died() {
     let mut swarm = edge_with_room();
     swarm.hosts.remove(&swarm.trackers[0]);
@@ -43,7 +43,7 @@ fn a_newcomer_gets_on_an_idle_edge_after_a_tracker_and_the_origin_have_died() {
     swarm.assert_all_play();
     assert!(holders.iter().all(|&it| longest_still(&swarm, it, since) < secs(3)));
     let wait = longest_still(&swarm, swarm.audience[holders.len()], since);
-    assert!(wait < secs(10), "known issue: it waited for {wait:?}");
+    assert!(wait < secs(10), "it waited for {wait:?}");
 }
 
 #[test]
@@ -70,7 +70,6 @@ fn viewers_do_not_wait_for_what_they_gave_up_in_an_outage_of_the_edge() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_origin_that_restarts_with_its_only_tracker_in_reach_does_not_grant_anothers_leases_again() {
     let mut swarm = full_edge(2, false);
     let [full, spare] = swarm.trackers[..] else { unreachable!() };
@@ -78,13 +77,15 @@ fn an_origin_that_restarts_with_its_only_tracker_in_reach_does_not_grant_another
     cut(&mut swarm, move |from, to| {
         (from, to) == (full, ORIGIN) || (viewers.contains(&from) && to != full)
     });
-    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 30);
+    swarm.start_origin(ORIGIN, Some(swarm.newest().id().epoch), WALL_CLOCK + 30);
+    name_trackers(&mut swarm, ORIGIN);
     swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
     swarm.run_tracker(spare, TRACKER_CAP, good_key());
     swarm.run(secs(6));
     let share = tracker(&swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
-    assert!(share <= 1.0, "{share}");
-    assert!(share < 0.25, "known issue: it has {share} of a budget that is in use");
+    assert!(share < 0.25, "it has {share} of a budget that is in use");
+    swarm.run(secs(30));
+    assert!(tracker(&swarm, spare).edge_share(swarm.now) >= EDGE_BUDGET.scaled(0.45));
 }
 
 #[test]

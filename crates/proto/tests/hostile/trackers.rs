@@ -40,10 +40,19 @@ pub fn servers(trackers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
         swarm.start_origin(STANDBY, None, WALL_CLOCK);
     }
     (0..trackers).for_each(|_| _ = swarm.start_tracker(TRACKER_CAP));
-    let named = swarm.trackers.iter().map(|&it| (it.to_string(), vec![it])).collect();
-    swarm.origin().0.role.set_tracker_policy(TrackerPolicy { named, ..Default::default() });
+    name_trackers(&mut swarm, ORIGIN);
     swarm.run(secs(3));
     swarm
+}
+
+/// Tells an origin of the trackers in the link, as its options do at every start.
+pub fn name_trackers(swarm: &mut Swarm, origin: SocketAddr) {
+    let named = swarm.trackers.iter().map(|&it| (it.to_string(), vec![it])).collect();
+    swarm
+        .origin_at(origin)
+        .0
+        .role
+        .set_tracker_policy(TrackerPolicy { named, ..Default::default() });
 }
 
 /// Brings in viewers, each with a ticket of its own if the stream is paid for.

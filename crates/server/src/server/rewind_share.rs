@@ -49,7 +49,7 @@ impl RewindShare {
         let live = LiveUse {
             room_on_cap: for_leases.max(origin.stranger_budget().scaled(share)),
             on_edge: demand.in_use.max(demand.needed),
-            for_partner: origin.edge_kept_for_partner(now),
+            for_partner: origin.edge_kept_for_partner(),
             copy: self.rewind.copy_rate(),
         };
         let left =

@@ -28,8 +28,11 @@ impl EdgeServer {
         self.refusing_until = self.refusing_until.max(now + REFUSAL_MEMORY);
     }
 
-    /// A player that had `place` is being forgotten, so only another tracker could show that again.
-    pub fn forget_place(&mut self, now: Instant, place: &Place) {
+    /// A player that had `place` and was last `seen` then is being forgotten, so only another tracker could
+    /// show that again.
+    pub fn forget_place(&mut self, now: Instant, place: &Place, seen: Instant) {
+        let tie = self.tie_at(seen);
+        self.leases[place.server as usize].note_silent(place.seniority, tie);
         if !self.is_one_of_several() {
             self.leases[place.server as usize].stop_keeping(now, place.seniority);
         }

@@ -152,6 +152,8 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         token: 0,
         seniority: None,
         is_returning: false,
+        is_foreign: false,
+        tie: Default::default(),
         max_duration: EdgeParams::DEFAULT.max_lease,
     }
 }

@@ -679,12 +679,12 @@ fn a_tracker_wants_room_for_as_long_as_one_whom_it_refused_may_take_to_ask_again
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn parted_origins_keep_to_the_budget_though_viewers_move_between_them() {
     let [mut one, mut other] = [false, true].map(|is_later| {
         let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
         if is_later {
             rig.restart();
+            rig.epoch.nonce |= 1 << 63;
         }
         rig.server.follow_partner(rig.now, false, Rate::ZERO);
         rig
@@ -692,8 +692,7 @@ fn parted_origins_keep_to_the_budget_though_viewers_move_between_them() {
     assert!(one.run(6, [INSIDE]).len() + other.run(6, [QUEUE]).len() <= INSIDE.len());
     other.places.append(&mut one.places);
     let served = one.run(60, [QUEUE]).len() + other.run(60, [INSIDE, QUEUE]).len();
-    assert!(served <= INSIDE.len() * 3 / 2, "{served}");
-    assert!(served <= INSIDE.len(), "known issue: {served} have places");
+    assert!(served <= INSIDE.len(), "{served} have places");
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Dividing the edge's budget among trackers, so that the shares never exceed it. See journal 1132.
 //!
 //! A share is raised only out of what no tracker can be using. A share that has been lowered counts
-//! in full until its tracker has said so, and a lost tracker's until its last lease has run out.
+//! in full until its tracker has said so. A lost tracker's counts until it has expired, and what the tracker
+//! can have granted until its last lease has run out. See journal 4350.
 
 use std::collections::VecDeque;
 
@@ -12,6 +13,8 @@ use crate::edge::{EdgeShare, LeaseUse};
 /// A tracker has at most this many times what it uses, and this share of the budget by its weight,
 /// or else half by its weight. The rest is then there for others if it is lost. See journal 1305.
 const HEADROOM: (f64, f64) = (1.3, 0.15);
+/// Until its next report has been answered, a tracker may grant this much more of the pool, or a few places.
+const STEP_SHARE: f64 = 0.08;
 /// One that is refusing has as much again as it uses, and room for this many places.
 const FEW_PLACES: f64 = 4.0;
 /// What is free may be one lease's worth, so those that refuse take turns to have nearly all of it.
@@ -22,27 +25,55 @@ const MOST_UNANSWERED: usize = 64;
 /// The most of the budget that one tracker can be using.
 #[derive(Default)]
 pub(super) struct Liability {
-    reported: Rate,
-    /// The shares that it has been sent since, by the serial numbers of their orders.
-    unanswered: VecDeque<(u32, Rate)>,
+    reported: Right,
+    /// What it has been sent since, by the serial numbers of the orders.
+    unanswered: VecDeque<(u32, Right)>,
+    /// It has been silent for so long that none of those is in force.
+    pub has_expired: bool,
+}
+
+/// See [`EdgeShare::for_anyone`] and [`EdgeShare::ceiling`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct Right {
+    pub share: Rate,
+    pub ceiling: Rate,
+}
+
+impl Right {
+    fn max(self, other: Self) -> Self {
+        Self { share: self.share.max(other.share), ceiling: self.ceiling.max(other.ceiling) }
+    }
 }
 
 impl Liability {
     pub fn get(&self) -> Rate {
-        self.unanswered.iter().map(|&(_, share)| share).fold(self.reported, Rate::max)
+        self.most_of(self.reported)
     }
 
-    pub fn on_sent(&mut self, serial: u32, mut share: Rate) {
+    /// The same by the orders that it has yet to answer.
+    pub fn sent(&self) -> Rate {
+        self.most_of(Right::default())
+    }
+
+    fn most_of(&self, first: Right) -> Rate {
+        let most = self.unanswered.iter().map(|&(_, it)| it).fold(first, Right::max);
+        if self.has_expired { most.share.min(most.ceiling) } else { most.share }
+    }
+
+    pub fn on_sent(&mut self, serial: u32, share: &EdgeShare) {
+        let mut right =
+            Right { share: share.for_anyone, ceiling: share.ceiling.unwrap_or_default() };
         if self.unanswered.len() == MOST_UNANSWERED {
-            share = self.unanswered.pop_back().map_or(share, |(_, last)| last.max(share));
+            right = self.unanswered.pop_back().map_or(right, |(_, last)| last.max(right));
         }
-        self.unanswered.push_back((serial, share));
+        self.unanswered.push_back((serial, right));
     }
 
-    /// It has had the orders up to `serial`, and is `using` no more than this.
-    pub fn on_report(&mut self, serial: u32, using: Rate) {
+    /// It has had the orders up to `serial`, has this `right`, and has `taken` so much.
+    pub fn on_report(&mut self, serial: u32, right: Right, taken: Rate) {
         self.unanswered.retain(|&(sent, _)| sent > serial);
-        self.reported = using;
+        self.reported = right.max(Right { share: taken, ceiling: taken });
+        self.has_expired = false;
     }
 }
 
@@ -131,9 +162,10 @@ pub(super) fn divide(
         liable = others + it.liability.max(for_anyone);
         EdgeShare {
             for_anyone,
+            ceiling: Some(taken + pool.scaled(STEP_SHARE).max(new_place.scaled(FEW_PLACES))),
             left_by_others: pool.less(staying.less(it.staying())),
             has_lost_places: moving > Rate::ZERO,
-            is_parted: false,
+            ties: None,
             lost_for: None,
             free_in_all: free,
             for_places: (target + moving).min((pool + moving).less(others)),
@@ -174,7 +206,7 @@ mod tests {
                 it.leases.taken = it.orders.1.max(it.leases.taken).scaled(load);
                 (it.leases.is_refusing, is_lost[index]) = (refuses, seems_lost && !reports);
                 if reports {
-                    it.known.0.on_report(it.orders.0, it.orders.1.max(it.leases.taken));
+                    it.known.0.on_report(it.orders.0, Right { share: it.orders.1, ceiling: BUDGET }, it.leases.taken);
                     it.known.1 = it.leases;
                 }
                 let all = Vec::from_iter(trackers.iter().zip(is_lost).map(|(it, is_lost)| {
@@ -182,7 +214,7 @@ mod tests {
                 }));
                 let shares = divide(BUDGET, BUDGET, &all, &claims(&all, serial as usize));
                 for (it, share) in trackers.iter_mut().zip(&shares) {
-                    it.known.0.on_sent(serial, share.for_anyone);
+                    it.known.0.on_sent(serial, share);
                 }
                 if hears {
                     trackers[index].orders = (serial, shares[index].for_anyone);

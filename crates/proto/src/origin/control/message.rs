@@ -111,12 +111,16 @@ pub(in crate::origin) struct Report {
     /// The first generation of this origin's that it lacks, if it has seen a later one.
     pub missing: Option<u64>,
     pub hears_both_origins: bool,
+    /// It grants leases by this origin's orders.
+    pub is_following: bool,
     /// The last [`Orders::parted_share`] from this origin, which may since have restarted.
     pub parted_share: Option<f32>,
     /// Likewise, the last [`Orders::all_leases`].
     pub all_leases: (Rate, TimeDelta),
     /// The share of the edge's budget that it is using, whichever origin gave it.
     pub edge_share: Rate,
+    /// Likewise, its [`EdgeShare::ceiling`].
+    pub edge_ceiling: Rate,
     pub leases: LeaseUse,
     /// Somebody is queued, holds a lease or waits for one.
     pub has_viewers_outside_swarms: bool,

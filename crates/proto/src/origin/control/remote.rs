@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 
 use super::children::ClaimedChildren;
 use super::key::KeyClaims;
-use super::lease_shares::Liability;
+use super::lease_shares::{Liability, Right};
 use super::message::{
     Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
 };
 use super::remote_sample::{KEPT_ROUNDS, RemoteSample};
-use crate::edge::{FETCH_TIMEOUT, LeaseUse, Server, Usage};
+use crate::edge::{FETCH_TIMEOUT, LeaseUse, Moves, Server, Usage};
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, SwarmStats, TimeDelta};
@@ -79,8 +79,8 @@ pub(super) struct Remote {
     pub most_believed: Option<Rate>,
     /// What it says that it is using beyond that.
     pub doubted: Rate,
-    /// What it had granted when the other origin was last heard.
-    pub leases_before: LeaseUse,
+    /// While the origins are parted and it is on our side: its moves, as far as our share has followed them.
+    pub counted: Option<Moves>,
     /// See [`Orders::lowered_room`](super::message::Orders::lowered_room).
     pub lowered_room: Option<(u32, Rate)>,
     /// The serial number of its latest orders, and when they were sent.
@@ -124,7 +124,7 @@ impl Remote {
             most_believed: None,
             doubted: Rate::ZERO,
             lowered_room: None,
-            leases_before: LeaseUse::default(),
+            counted: None,
             orders: (0, Instant::LONG_AGO),
             passive_orders: 0,
             silent_since: Instant::LONG_AGO,
@@ -144,6 +144,7 @@ impl Remote {
         let LeaseUse { places, longest, .. } = self.report.leases;
         self.when_lost = (places.max(self.places_when_lost(now)), now + longest + FETCH_TIMEOUT);
         self.silent_since = self.heard;
+        self.liability.has_expired = now - self.heard >= SHARE_LIFE;
     }
 
     /// The time since its latest silence began, while holders may still be moving because of that.
@@ -229,7 +230,8 @@ impl Remote {
         (self.report, self.heard) = (report, now);
         self.leases_end =
             self.leases_end.max(now + SHARE_LIFE + report.leases.longest + FETCH_TIMEOUT);
-        self.liability.on_report(report.orders, report.edge_share.max(report.leases.taken));
+        let right = Right { share: report.edge_share, ceiling: report.edge_ceiling };
+        self.liability.on_report(report.orders, right, report.leases.taken);
         // A lost tracker's leases are still running, so these expire only while it is heard.
         self.own_leases.retain(|_, &mut (_, until)| now < until);
         if let Some(missing) = report.missing.filter(|_| now - self.rewound >= REPEAT) {

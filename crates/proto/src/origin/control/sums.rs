@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::message::Report;
 use super::remote::Remote;
-use crate::edge::{EdgeStats, LeaseUse, Server};
+use crate::edge::{EdgeStats, LeaseUse, Moves, Server};
 use crate::origin::exchange::Audience;
 use crate::{Rate, Sample, SwarmStats};
 
@@ -61,9 +61,8 @@ impl<'a> Sums<'a> {
             taken: sum.taken + it.taken,
             places: sum.places + it.places,
             unplaced: sum.unplaced + it.unplaced,
-            issued: Rate::ZERO,
             new_place: sum.new_place.max(it.new_place),
-            lapsed: Rate::ZERO,
+            moves: Moves::default(),
             longest: sum.longest.max(it.longest),
             on_own_port: sum.on_own_port + it.on_own_port,
             fill,

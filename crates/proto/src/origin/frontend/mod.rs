@@ -20,7 +20,8 @@ use super::exchange::{
 };
 use crate::auth::{CredentialIssuer, KeeperGroup, TicketChecker};
 use crate::edge::{
-    EdgeServer, EdgeShare, EdgeStats, LeaseUse, PlaceKeys, Published, Server, withhold_next_key,
+    EdgeServer, EdgeShare, EdgeStats, LeaseUse, Parting, PlaceKeys, Published, Server,
+    withhold_next_key,
 };
 use crate::tracker::ChildNews;
 use crate::wire::{
@@ -39,6 +40,8 @@ pub(super) struct Frontend {
     edge: EdgeServer,
     lease_queue: LeaseQueue,
     players: Players,
+    /// Each takes its own copy of what is leased.
+    pub edge_count: u8,
     /// What the edge takes to fill its cache with HLS.
     pub hls_fill: Rate,
     /// It is only carried, to separate trackers' gateways.
@@ -92,6 +95,7 @@ impl Frontend {
             edge,
             lease_queue: LeaseQueue::default(),
             players: Players::default(),
+            edge_count: 1,
             hls_fill: Rate::ZERO,
             hls_terms: None,
             joins: Rate::ZERO,
@@ -196,9 +200,9 @@ impl Frontend {
         self.edge.budget.unwrap_or_default()
     }
 
-    /// This stream's part of the edge's budget, and this origin's part of that if the other cannot be heard.
-    pub fn edge_budget(&self, now: Instant) -> (Rate, Option<Rate>) {
-        (self.edge.own_part().unwrap_or_default(), self.edge.parted_budget(now))
+    /// This stream's part of the edge's budget, and how that is divided if the other origin cannot be heard.
+    pub fn edge_budget(&self) -> (Rate, Option<Parting>) {
+        (self.edge.own_part().unwrap_or_default(), self.edge.parting())
     }
 
     /// The holder of a lease on the origin's own port that has just been granted, and the most that it may draw.
@@ -419,7 +423,9 @@ impl Frontend {
         others: LeaseUse,
     ) -> LeaseStatus {
         let places_on_edge = self.edge.places_on_edge() + others.places;
-        self.edge.follow_partner(now, partner.is_heard, partner.places_on_edge.max(places_on_edge));
+        self.edge.has_met_partner = partner.places_on_edge.is_some();
+        let all = partner.places_on_edge.unwrap_or_default().max(places_on_edge);
+        self.edge.follow_partner(now, partner.is_in_touch, all);
         LeaseStatus { places_on_edge, has_viewers: self.has_leases() || others.has_viewers }
     }
 
@@ -470,9 +476,9 @@ impl Frontend {
         self.edge.copies_at_edge(now)
     }
 
-    /// About what the edge takes to fill its cache.
-    pub fn edge_fill(&self, now: Instant) -> Rate {
-        self.edge.fill_rate(now)
+    /// About what the edges take to fill their caches. Separate trackers have granted `others`.
+    pub fn edge_fill(&self, now: Instant, others: LeaseUse) -> Rate {
+        self.edge.fill_rate(now).max(others.fill).scaled(self.edge_count.into())
     }
 
     /// Revokes what does not fit in this much `room` on the origin's own port.
@@ -486,6 +492,7 @@ impl Frontend {
         let surge: Rate = swarms.iter().map(|it| it.surge).sum();
         let others_fill = others.fill + surge.min(others.fill);
         let fill = self.edge.fill_rate_with(now, |id| swarms[id].surge).max(others_fill);
+        let fill = fill.scaled(self.edge_count.into());
         let promised = self.edge.own_leased() + others.on_own_port + fill + self.hls_fill;
         FrontendDemand { promised, joins: self.tracker.egress().less(promised) }
     }

@@ -77,7 +77,7 @@ pub enum PlayerRefusal {
     Full(Server),
     /// No video is coming.
     OffAir,
-    /// Too many tickets are waiting to be checked.
+    /// Too many tickets are waiting to be checked, or the last run's viewers are still showing their places.
     Busy,
     /// Its ticket's keepers have yet to answer, so it should ask again in a moment.
     Uncounted,
@@ -258,6 +258,9 @@ impl Players {
         if may_have_moved {
             return Ok(Player { grace_ends: Some(now + GRACE), ..player });
         }
+        if edge.holds_newcomers(now, server) {
+            return Err(PlayerRefusal::Busy);
+        }
         // Some players fetch the master playlist twice, and the second must not be refused for the first.
         let mut neighbours = self.all.range((request.address, 0)..=(request.address, u64::MAX));
         let displaced = neighbours.clone().filter(|(_, it)| it.grace_ends.is_some()).count();
@@ -360,7 +363,7 @@ impl Player {
 
     fn leave(&self, now: Instant, edge: &mut EdgeServer) {
         self.ask(now, None, self.leased, edge);
-        self.place.inspect(|it| edge.forget_place(now, it));
+        self.place.inspect(|it| edge.forget_place(now, it, self.seen));
         self.refund(edge);
     }
 
@@ -601,6 +604,10 @@ mod place_tests {
         }
 
         fn asks(&mut self, host: u8, session: u64, stage: PlayerStage) -> bool {
+            self.refusal(host, session, stage).is_none()
+        }
+
+        fn refusal(&mut self, host: u8, session: u64, stage: PlayerStage) -> Option<PlayerRefusal> {
             let request = PlayerRequest {
                 address: [12, 0, host, 1].into(),
                 session,
@@ -609,7 +616,7 @@ mod place_tests {
                 rendition: (stage != PlayerStage::Joining).then_some(0),
                 ticket: None,
             };
-            self.players.admit(self.now, &request, &mut self.authorizer, &mut self.edge).is_ok()
+            self.players.admit(self.now, &request, &mut self.authorizer, &mut self.edge).err()
         }
 
         fn plays(&mut self, host: u8, session: u64) -> bool {
@@ -624,6 +631,15 @@ mod place_tests {
         rig.edge.tick(rig.now, BITRATE.scaled(100.0), BITRATE.scaled(100.0));
         assert!(!rig.asks(1, 1, PlayerStage::Joining));
         assert!(rig.edge.lease_use(rig.now).is_refusing);
+    }
+
+    #[test]
+    fn a_newcomer_that_waits_for_the_last_runs_players_is_not_told_that_the_edge_is_full() {
+        let mut rig = Rig::at_age(1);
+        rig.edge.expect_places();
+        assert_eq!(rig.refusal(1, 1, PlayerStage::Joining), Some(PlayerRefusal::Busy));
+        rig.run(4);
+        assert_eq!(rig.refusal(1, 1, PlayerStage::Joining), None);
     }
 
     #[test]

@@ -1,0 +1,107 @@
+//! However servers and viewers are parted, no more viewers are on the edge than its budget has places for.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swarmcast_proto::*;
+
+use crate::rig::*;
+use crate::trackers::{
+    EDGE_BUDGET, TRACKER_CAP, full_edge, good_key, name_trackers, playing, secs,
+};
+
+/// Which datagrams are lost between the first origin's side and the standby's.
+#[derive(Clone, Copy, Debug)]
+enum Cut {
+    BothWays,
+    FromOrigin,
+    FromStandby,
+}
+
+/// The edge goes on reaching everyone.
+fn part(swarm: &mut Swarm, origins_side: &BTreeSet<SocketAddr>, cut: Cut) {
+    let side = origins_side.clone();
+    swarm.meddler = Some(Box::new(move |it| {
+        let is_lost = match (side.contains(&it.from), side.contains(&it.to)) {
+            (true, false) => !matches!(cut, Cut::FromStandby),
+            (false, true) => !matches!(cut, Cut::FromOrigin),
+            _ => false,
+        };
+        Vec::from_iter((!is_lost || it.bytes.is_empty()).then_some(it))
+    }));
+}
+
+/// Runs for this `span`. Returns the most of the budget that was played in any ten seconds, at a place's price.
+fn peak_use(swarm: &mut Swarm, span: TimeDelta) -> f64 {
+    // A lease refills 3% faster than the stream, holds 1.2 s of it, and HTTP adds 12%.
+    let place = swarm.newest().manifest().bitrate.scaled(1.15 * 1.12);
+    let mut viewers = Vec::new();
+    for _ in 0..span.as_millis() / 500 {
+        swarm.run(TimeDelta::millis(500));
+        viewers.push(playing(swarm).len());
+    }
+    let most = viewers.windows(20).map(|it| it.iter().sum::<usize>()).max().unwrap_or(0);
+    place.scaled(most as f64 / 20.0).ratio(EDGE_BUDGET)
+}
+
+fn restart(swarm: &mut Swarm, server: SocketAddr) {
+    if swarm.trackers.contains(&server) {
+        return swarm.run_tracker(server, TRACKER_CAP, good_key());
+    }
+    let last = swarm.newest().id().epoch;
+    swarm.start_origin(server, Some(last), WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000);
+    swarm.origin_at(server).0.role.set_edge_budget(Some(EDGE_BUDGET));
+    name_trackers(swarm, server);
+}
+
+/// Parts a full edge's servers and viewers at random, moves some of them across, and perhaps restarts one.
+fn peak_use_when_parted(seed: u64, restarts_origin: bool) -> f64 {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut swarm = full_edge(seed as usize % 3, true);
+    let cut = [Cut::BothWays, Cut::FromOrigin, Cut::FromStandby][seed as usize / 3 % 3];
+    let others = [&swarm.trackers[..], &swarm.audience].concat();
+    let mut side = BTreeSet::from_iter(others.iter().copied().filter(|_| rng.random_bool(0.7)));
+    side.insert(ORIGIN);
+    let mut peak = 0.0_f64;
+    for step in 0..4 {
+        part(&mut swarm, &side, cut);
+        let span = if step == 3 { secs(100) } else { secs(rng.random_range(3..30)) };
+        peak = peak.max(peak_use(&mut swarm, span));
+        for host in others.iter().filter(|_| rng.random_bool(0.4)) {
+            _ = side.remove(host) || side.insert(*host);
+        }
+        let mut servers = swarm.trackers.clone();
+        servers.extend([ORIGIN, STANDBY].into_iter().filter(|_| restarts_origin));
+        if step == 1 && !servers.is_empty() {
+            restart(&mut swarm, servers[rng.random_range(0..servers.len())]);
+        }
+    }
+    swarm.meddler = None;
+    peak.max(peak_use(&mut swarm, secs(20)))
+}
+
+#[test]
+fn parted_servers_keep_to_the_edges_budget_wherever_viewers_and_trackers_go() {
+    // Each of the later seeds has overspent for want of one of the rules in `edge/parting.rs`.
+    for seed in (0..9).chain([13, 19, 20, 21, 26, 34, 43, 55]) {
+        let peak = peak_use_when_parted(seed, false);
+        assert!((0.6..=1.0).contains(&peak), "seed {seed}: {peak}");
+    }
+}
+
+/// It cannot tell that from a first start, and takes half. See `docs/limits.md`.
+#[test]
+fn an_origin_that_restarts_with_no_tracker_to_remind_it_overspends_by_at_most_half() {
+    let peak = peak_use_when_parted(147, true);
+    assert!(peak <= 1.5, "{peak}");
+}
+
+#[test]
+fn parted_servers_keep_to_the_edges_budget_though_an_origin_restarts_meanwhile() {
+    for seed in (0..9).chain([12, 13, 18, 19, 26]) {
+        let peak = peak_use_when_parted(seed, true);
+        assert!((0.6..=1.0).contains(&peak), "seed {seed}: {peak}");
+    }
+}
