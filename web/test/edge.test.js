@@ -65,6 +65,27 @@ async function expectOutput(output, origin) {
     assert(clip.includes(played.subarray(at, at + 188)), `byte ${at} is the origin's`);
 }
 
+test("tabs and apps play on from a second edge when the first dies, and newcomers start there", async (t) => {
+  const stage = new Stage(t);
+  const host = await stage.host();
+  const flags = ["--cap", "8Mbit", "--second-edge", `http://${host.ip}:8080/other`];
+  const { origin, nginx } = await broadcast(stage, flags);
+  const config = readFileSync(`${origin.data}/second-edge-nginx.conf`, "utf8");
+  const second = await Nginx.start(host, config);
+  const url = `${await stage.site()}/#${origin.link}`;
+  const page = await stage.visit(url, OFFICE);
+  const output = watch(await stage.host(OFFICE), origin.link);
+  await Promise.all([expectMotion(page), expectOutput(output, origin)]);
+
+  await nginx.kill();
+  const newcomer = await stage.visit(url, OFFICE);
+  const objects = () => second.log().filter((it) => it.status === 200);
+  await eventually(() => objects().length > 30);
+  await Promise.all([expectMotion(page), expectMotion(newcomer), expectOutput(output, origin)]);
+  expectTimely(await read(page), origin);
+  expectBudgetKept([...nginx.log(), ...second.log()]);
+});
+
 test("with UDP blocked, tabs and apps play through nginx, and nothing wrong when it fails", async (t) => {
   const stage = new Stage(t);
   const { origin, nginx } = await broadcast(stage);

@@ -15,13 +15,21 @@ pub enum Outcome {
 
 #[derive(Clone, serde::Serialize)]
 pub struct Finding {
-    /// `origin`, `standby`, `tracker`, `edge` or `viewer`.
+    /// `origin`, `standby`, `tracker`, `edge`, `edge2` or `viewer`.
     subject: &'static str,
     check: &'static str,
     pub outcome: Outcome,
     detail: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     remedy: Option<String>,
+}
+
+impl Finding {
+    /// A finding about an edge, as it reads if that is the link's second.
+    pub fn of_second_edge(self) -> Self {
+        let remedy = self.remedy.map(|it| it.replace("--edge", "--second-edge"));
+        Self { subject: "edge2", remedy, ..self }
+    }
 }
 
 /// A check that has yet to be made: its subject, and its name.

@@ -44,7 +44,7 @@ pub fn check(link: &StreamUrl, do_others_watch: impl FnOnce() -> bool) -> Findin
 fn servers_on_other_ports(link: &StreamUrl) -> Vec<&str> {
     let origins = std::iter::once(&link.origin).chain(&link.standby);
     let origins = origins.filter(|name| !name.ends_with(":443"));
-    origins.chain(link.edge.iter().filter(|url| !is_https_on_443(url))).map(AsRef::as_ref).collect()
+    origins.chain(link.edges().filter(|url| !is_https_on_443(url))).map(AsRef::as_ref).collect()
 }
 
 fn is_https_on_443(url: &str) -> bool {
@@ -66,6 +66,7 @@ mod tests {
             ("a:7350?edge=https://c:443", "a:7350"),
             ("a:443?standby=b:4430&edge=https://c:8443", "b:4430 https://c:8443"),
             ("a:443?edge=http://c", "http://c"),
+            ("a:443?edge=https://c&edge2=https://d:8443", "https://d:8443"),
         ] {
             let link = format!("swarmcast://{}@{servers}", "ab".repeat(32)).parse().unwrap();
             assert_eq!(servers_on_other_ports(&link).join(" "), expected);

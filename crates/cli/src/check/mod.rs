@@ -73,6 +73,7 @@ fn examine(link: &StreamUrl, uses_peers: bool) -> Vec<Finding> {
             .collect();
         parts.push(scope.spawn(|| servers::check_added_trackers(link)));
         parts.push(scope.spawn(|| web::check_edge(link)));
+        parts.push(scope.spawn(|| web::check_second_edge(link)));
         parts.push(scope.spawn(|| web::check_hls(link)));
         parts.push(scope.spawn(|| viewing().clone()));
         let do_others_watch = || viewing().iter().all(|it| it.outcome != Outcome::Failed);

@@ -130,6 +130,13 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
     findings
 }
 
+/// The same for the link's second edge, if it names one.
+pub fn check_second_edge(link: &StreamUrl) -> Vec<Finding> {
+    let Some(edge) = link.edges().nth(1) else { return Vec::new() };
+    let findings = check_edge(&StreamUrl { edge: Some(edge.clone()), ..link.clone() });
+    findings.into_iter().map(Finding::of_second_edge).collect()
+}
+
 /// Judges the edge's `reply` for `url`, which the origin that `check` names should have made.
 fn judge_reply(check: Check, link: &StreamUrl, url: &str, reply: &Reply) -> Finding {
     let Check(_, role) = check;

@@ -4,7 +4,7 @@ use std::fs::OpenOptions;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use swarmcast_node::http_client::probe;
 use swarmcast_proto::edge::{EdgeStats, Purpose, UNLIMITED, object_key_prefix};
 use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
@@ -24,6 +24,7 @@ const TRACKERS_AUTHORITY_FILE: &str = "edge-trust-trackers.pem";
 /// A reverse proxy in front of the origin shows this to the edge.
 const CERTIFICATE_FILE: &str = "edge-certificate.pem";
 const NGINX_FILE: &str = "edge-nginx.conf";
+const SECOND_NGINX_FILE: &str = "second-edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
 /// Viewers say what they have drawn when they renew a lease, so rates are taken over longer than one.
 const RATE_WINDOW: TimeDelta = TimeDelta::secs(30);
@@ -34,6 +35,9 @@ pub struct Args {
     /// An HTTP cache or CDN in front of this origin, for those whom the swarm does not reach in time
     #[arg(long, value_name = "URL", requires = "edge_budget", value_parser = StreamUrl::parse_edge)]
     pub edge: Option<String>,
+    /// Another, which viewers turn to when that one is late or fails. The budget is for both together
+    #[arg(long, value_name = "URL", requires = "edge", value_parser = StreamUrl::parse_edge)]
+    pub second_edge: Option<String>,
     /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit, or "unlimited"
     #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_budget)]
     pub edge_budget: Option<Rate>,
@@ -67,6 +71,10 @@ pub fn prepare(
     (paths, bitrates): (Paths, &[Rate]),
     status: &Status,
 ) -> Result<(Objects, Option<NginxFile>)> {
+    ensure!(
+        args.second_edge.is_none() || args.second_edge != args.edge,
+        "--second-edge names the same cache as --edge; name another, or leave it out"
+    );
     let secret = hex::encode(&derive(key, "swarmcast edge key 2")[..16]);
     let certificate = certificate_of(key)?;
     let authority = std::path::absolute(folder.join(AUTHORITY_FILE))?;
@@ -74,6 +82,7 @@ pub fn prepare(
     let nginx = args.edge.clone().map(|url| NginxFile {
         path: folder.join(NGINX_FILE),
         url,
+        second_url: args.second_edge.clone(),
         link: link.clone(),
         paths,
         secret: secret.clone(),
@@ -85,6 +94,7 @@ pub fn prepare(
         authority: authority.clone(),
     });
     let mut objects = Objects::new(&secret);
+    objects.has_second_edge = args.second_edge.is_some();
     objects.edge_needs_leases =
         args.edge_budget.is_some_and(|it| it != UNLIMITED) && !args.hls_outside_budget;
     if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
@@ -129,6 +139,7 @@ pub fn pinned(link: StreamUrl, args: &super::ServerArgs, key: &SigningKey) -> Re
 pub struct NginxFile {
     path: PathBuf,
     url: String,
+    second_url: Option<String>,
     link: StreamUrl,
     paths: Paths,
     secret: String,
@@ -156,13 +167,22 @@ impl NginxFile {
         } else {
             String::new()
         };
+        let mut second = String::new();
+        if let Some(url) = &self.second_url {
+            let path = path.with_file_name(SECOND_NGINX_FILE);
+            write_secret(&path, &nginx_config(&Self { url: url.clone(), ..self.clone() }, budget))?;
+            second = format!(
+                ". They draw from {url} within the same budget, and its file is {}",
+                path.display()
+            );
+        }
         let path = path.display();
         let budget = match budget {
             UNLIMITED => "whatever they need".into(),
             _ => format!("at most {}", megabits(budget)),
         };
         Ok(format!(
-            "Viewers will draw {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}{more}"
+            "Viewers will draw {budget} from {url}. For nginx there, use {path} with {AUTHORITY_FILE}{more}{second}"
         ))
     }
 

@@ -451,6 +451,7 @@ pub fn make_link(
         tls,
         pin: None,
         edge: args.edge.edge.clone(),
+        second_edge: args.edge.second_edge.clone(),
         ticket: None,
     }
     .to_string();

@@ -86,6 +86,7 @@ impl Host {
             tls: settings.tickets && self.link.tls,
             pin: self.link.pin.filter(|_| settings.tickets),
             edge: self.link.edge.as_ref().map(|edge| format!("{edge}/{}", id.name)),
+            second_edge: self.link.second_edge.as_ref().map(|edge| format!("{edge}/{}", id.name)),
             ..self.link.clone()
         }
     }

@@ -103,7 +103,8 @@ fn it_names_a_missing_encoder_standby_edge_or_name_and_a_stale_link() {
         let (rig, server, home) =
             (Rig::new(), internet.server("50mbit"), internet.server("50mbit"));
         internet.set_names("11.1.0.2 live.test");
-        let partners = "--standby 11.1.0.2:7351 --edge http://11.1.0.2:8080 --edge-budget 9Mbit";
+        let partners = "--standby 11.1.0.2:7351 --edge http://11.1.0.2:8080 --edge-budget 9Mbit \
+            --second-edge http://11.1.0.2:8081";
         let origin =
             origin_on(&server, &rig, &format!("--cap 20Mbit {partners} --tracker gone.test:1"));
         origin.wait_to_say("no_input");
@@ -124,6 +125,9 @@ fn it_names_a_missing_encoder_standby_edge_or_name_and_a_stale_link() {
                 ("edge certificate", "warning"),
                 ("edge origin", "failed: no answer"),
                 ("edge standby", "failed: no answer"),
+                ("edge2 certificate", "warning"),
+                ("edge2 origin", "failed: no answer from http://11.1.0.2:8081"),
+                ("edge2 standby", "failed: no answer"),
                 ("viewer stream", "failed: no video"),
                 NOT_ON_443,
             ],

@@ -258,6 +258,7 @@ impl Plan {
             tls: false,
             pin: None,
             edge: self.addresses.edge.map(|it| format!("http://{it}")),
+            second_edge: None,
             ticket: None,
         }
     }

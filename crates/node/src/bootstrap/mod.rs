@@ -93,6 +93,7 @@ mod tests {
                 tls: false,
                 pin: None,
                 edge: None,
+                second_edge: None,
                 ticket: None,
             };
             prepare(&link, None, None).ok().map(|(config, ..)| (config.origin, config.standby))

@@ -11,7 +11,7 @@ use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{Uri, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
+use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response};
 use swarmcast_proto::wire::TrackerList;
 use swarmcast_proto::{StreamUrl, Viewer};
 use tokio::time::timeout;
@@ -35,7 +35,7 @@ pub struct Fetcher {
 struct Shared {
     idle: Mutex<Vec<(String, SendRequest<Empty<Bytes>>)>>,
     ended: Mutex<Vec<(u32, Response)>>,
-    tracker_list: Mutex<Option<Vec<u8>>>,
+    tracker_lists: Mutex<Vec<Vec<u8>>>,
     driver: Waker,
 }
 
@@ -45,7 +45,7 @@ impl Fetcher {
         let shared = Arc::new(Shared {
             idle: Mutex::default(),
             ended: Mutex::default(),
-            tracker_list: Mutex::default(),
+            tracker_lists: Mutex::default(),
             driver,
         });
         Self { thread, link: link.clone(), pinned: link.pin.map(PinnedConnector::new), shared }
@@ -53,12 +53,12 @@ impl Fetcher {
 
     /// What to tell the viewer.
     pub fn sources(&self) -> HttpSources {
-        if self.link.edge.is_some() { HttpSources::Edge } else { HttpSources::Origin }
+        HttpSources::of(&self.link)
     }
 
     /// Begins one.
     pub fn fetch(&self, fetch: Fetch) {
-        let edge = self.link.edge.clone().filter(|_| fetch.server == Server::Edge);
+        let edge = fetch.edge_in(&self.link).map(str::to_owned);
         let pinned = self.pinned.clone().filter(|_| edge.is_none());
         let server = edge
             .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.epoch)));
@@ -80,25 +80,23 @@ impl Fetcher {
         });
     }
 
-    /// Begins to fetch the origin's list of trackers from the edge, if there is one.
+    /// Begins to fetch the origin's list of trackers from each edge.
     pub fn fetch_tracker_list(&self) {
-        let (Some(edge), shared) = (self.link.edge.clone(), self.shared.clone()) else { return };
-        self.thread.spawn(async move {
-            if let Ok(Ok(file)) = timeout(
-                TIMEOUT,
-                shared.get((edge, None), TrackerList::PATH, (None, Fetch::MAX_BODY_LEN)),
-            )
-            .await
-            {
-                *shared.tracker_list.lock() = Some(file.body);
-                shared.driver.wake_by_ref();
-            }
-        });
+        for edge in self.link.edges().cloned() {
+            let shared = self.shared.clone();
+            self.thread.spawn(async move {
+                let list = shared.get((edge, None), TrackerList::PATH, (None, Fetch::MAX_BODY_LEN));
+                if let Ok(Ok(file)) = timeout(TIMEOUT, list).await {
+                    shared.tracker_lists.lock().push(file.body);
+                    shared.driver.wake_by_ref();
+                }
+            });
+        }
     }
 
     /// Hands over those that have ended.
     pub fn deliver(&self, viewer: &mut Viewer) {
-        if let Some(file) = self.shared.tracker_list.lock().take() {
+        for file in self.shared.tracker_lists.lock().drain(..) {
             viewer.on_tracker_list(clock::now(), &file);
         }
         self.shared

@@ -42,7 +42,7 @@ pub(crate) use crate::place_keys::{CurrentPlaceKeys, PlaceKeys};
 use crate::tuning::GENERATION_TIME;
 use crate::wire::Grant;
 pub use crate::wire::{Purpose, Server, Span};
-use crate::{Rate, TimeDelta};
+use crate::{Rate, StreamUrl, TimeDelta};
 
 /// The budget of an edge that may send any amount. No audience comes near it.
 pub const UNLIMITED: Rate = Rate::bytes_per_sec(1 << 52);
@@ -78,6 +78,24 @@ pub enum HttpSources {
     Origin,
     /// The edge that the link names, and the origin.
     Edge,
+    /// The two edges that the link names, and the origin.
+    TwoEdges,
+}
+
+impl HttpSources {
+    /// Those of a driver that has an HTTP client.
+    pub fn of(link: &StreamUrl) -> Self {
+        match (&link.edge, &link.second_edge) {
+            (None, _) => Self::Origin,
+            (Some(_), None) => Self::Edge,
+            (Some(_), Some(_)) => Self::TwoEdges,
+        }
+    }
+
+    /// Whether there is at least one.
+    pub fn has_edge(self) -> bool {
+        matches!(self, Self::Edge | Self::TwoEdges)
+    }
 }
 
 /// An HTTP GET, whose outcome goes to [`Viewer::on_fetched`](crate::Viewer::on_fetched).
@@ -87,6 +105,8 @@ pub struct Fetch {
     pub id: u32,
     /// Whom to ask.
     pub server: Server,
+    /// If that is an edge, it is the link's second.
+    pub is_at_second_edge: bool,
     /// Prints as the path, which follows the server's URL.
     pub name: ObjectName,
     /// The bytes to ask for in a `Range` header, if not all. It may reach beyond the object's end.
@@ -97,7 +117,13 @@ impl Fetch {
     /// No response to any fetch has a longer body, so a driver need read no more.
     pub const MAX_BODY_LEN: usize = max_object_len(Span::WIDEST);
 
-    /// No response to this one has.
+    /// The URL of the edge in `link` that is to be asked, or `None` for the origin.
+    pub fn edge_in<'a>(&self, link: &'a StreamUrl) -> Option<&'a str> {
+        let edge = if self.is_at_second_edge { &link.second_edge } else { &link.edge };
+        edge.as_deref().filter(|_| self.server == Server::Edge)
+    }
+
+    /// No response to this one has a longer body.
     pub fn max_body_len(&self) -> usize {
         max_object_len(self.name.span)
     }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use super::{Host, Subscription, Viewer};
-use crate::edge::HttpSources;
 use crate::wire::{
     AdmissionDecision, Denial, DownstreamBody, PeerResponse, TrackerMessage, Versions,
 };
@@ -65,7 +64,7 @@ impl Viewer {
             self.forget_ladder(now, net);
             return false;
         }
-        let can_fetch = self.config.http == HttpSources::Edge && !self.current.is_edge_down();
+        let can_fetch = self.config.http.has_edge() && !self.current.is_edge_down();
         self.policy.edge_room = Rate::kbps(if can_fetch { response.edge_room.into() } else { 0 });
         self.policy.on_loads(now, &response.swarms);
         self.end_stopped_helpers(now, net);

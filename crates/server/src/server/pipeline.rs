@@ -197,6 +197,7 @@ impl Pipeline {
         self.objects.follow(origin.objects());
         self.objects.status.set_trackers(origin.tracker_list(), origin.is_partner_broadcasting());
         origin.set_edge_request_limit(self.objects.request_limit());
+        origin.set_second_edge(self.objects.has_second_edge);
         origin.set_widest_span(self.objects.widest_span());
         self.hls.iter().for_each(|hls| hls.admit_players(origin));
     }

@@ -1,4 +1,4 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?name=NAME&paid&tls&pin=HASH&standby=HOST:PORT&edge=URL&ticket=TICKET`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?name=NAME&paid&tls&pin=HASH&standby=HOST:PORT&edge=URL&edge2=URL&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -33,6 +33,8 @@ pub struct StreamUrl {
     pub pin: Option<[u8; 16]>,
     /// An HTTP cache in front of the origin. An object's path is appended to it.
     pub edge: Option<String>,
+    /// Another, which viewers turn to when that one is late or fails. It counts only beside an `edge`.
+    pub second_edge: Option<String>,
     /// The ticket of whoever the link was made for.
     pub ticket: Option<Ticket>,
 }
@@ -83,6 +85,7 @@ impl fmt::Display for StreamUrl {
             .chain(self.pin.map(|pin| format!("pin={}", hex::encode(pin))))
             .chain(standby)
             .chain(edge)
+            .chain(self.second_edge.iter().map(|edge| format!("edge2={edge}")))
             .chain(ticket);
         let separators = std::iter::once('?').chain(std::iter::repeat('&'));
         separators.zip(options).try_for_each(|(separator, option)| write!(f, "{separator}{option}"))
@@ -119,6 +122,7 @@ impl FromStr for StreamUrl {
             tls: false,
             pin: None,
             edge: None,
+            second_edge: None,
             ticket: None,
         };
         for option in options.split_terminator('&') {
@@ -128,6 +132,7 @@ impl FromStr for StreamUrl {
                 Some(("name", name)) => url.name = Some(Self::parse_name(name)?),
                 Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
                 Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
+                Some(("edge2", edge)) => url.second_edge = Some(Self::parse_edge(edge)?),
                 Some(("pin", pin)) => {
                     url.pin = Some(hex::FromHex::from_hex(pin).map_err(|_| StreamUrlError::Pin)?)
                 }
@@ -164,6 +169,11 @@ impl StreamUrl {
     /// The address of the origin that made `epoch`: the first, or the standby.
     pub fn origin_of(&self, epoch: Epoch) -> &str {
         self.standby.as_ref().filter(|_| epoch.is_standby()).unwrap_or(&self.origin)
+    }
+
+    /// Its edges, in the order in which a viewer tries them.
+    pub fn edges(&self) -> impl Iterator<Item = &String> {
+        self.edge.iter().flat_map(|first| std::iter::once(first).chain(&self.second_edge))
     }
 
     /// What the path of every request to its servers starts with: nothing, or `/NAME`.
@@ -266,6 +276,10 @@ mod tests {
         let url = parse("a:1?ticket=a.b.c&edge=https://a.example/b/").unwrap();
         assert_eq!(url.edge.as_deref(), Some("https://a.example/b"));
         assert!(url.to_string().ends_with("a:1?edge=https://a.example/b&ticket=a.b.c"));
+        let two = parse("a:1?edge2=https://c/&edge=https://b").unwrap();
+        assert!(two.edges().eq(["https://b", "https://c"]));
+        assert!(two.to_string().ends_with("a:1?edge=https://b&edge2=https://c"));
+        assert_eq!(parse("a:1?edge2=https://c").unwrap().edges().count(), 0);
         for bad in
             ["", "a.example", "file:///etc", "http://", "http:///", "http://a b", "http://u@a"]
         {

@@ -7,6 +7,7 @@ use crate::edge::{Response, Span};
 use crate::viewer::receive::Receiver;
 use crate::{Epoch, Generation, GenerationId, Manifest, StreamKey};
 
+#[derive(Clone)]
 pub(super) struct Part {
     pub epoch: Epoch,
     pub seqs: Range<u32>,

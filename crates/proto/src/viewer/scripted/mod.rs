@@ -25,7 +25,7 @@ use super::parents::Parents;
 use super::parents::selection::{self, Need};
 use super::screen::{Picture, ScreenMeter};
 use crate::connection::unconnected_payload;
-use crate::edge::{HttpSources, Purpose, Server};
+use crate::edge::{Purpose, Server};
 use crate::tuning::LANES;
 use crate::wire::{
     PeerResponse, ProvenAddress, RequestHeader, ScreenReport, Successor, TrackerMessage,
@@ -82,7 +82,7 @@ impl ScriptedViewer {
             join: Join::new(now),
             registration: Registration::new(&host.trackers, now, &mut rng),
             lease: Lease::new(rng.random(), now),
-            server: if config.http == HttpSources::Edge { Server::Edge } else { Server::Origin },
+            server: if config.http.has_edge() { Server::Edge } else { Server::Origin },
             screen: ScreenMeter::new(&config.params.survey, now),
             epoch: Epoch::default(),
             parents_wanted: selection::need(&no_parents, now).parents,

@@ -81,6 +81,7 @@ impl Commands<'_> {
             tls: false,
             pin: None,
             edge: world.edge().map(|it| format!("http://{}", address(it))),
+            second_edge: None,
             ticket: None,
         }
     }
