@@ -25,7 +25,7 @@ pub fn sound_joints(
 ) -> Result<BTreeMap<usize, SoundJoint>> {
     let mut joints =
         BTreeMap::from_iter(plan.windows(2).enumerate().filter_map(|(place, pair)| {
-            let is_change = pair[0].folder != pair[1].folder && pair.iter().all(Group::is_saved);
+            let is_change = pair[0].folder != pair[1].folder && pair.iter().any(Group::is_saved);
             let lead = pair[0].lead_of(&pair[1]).filter(|_| is_change && pair[0].is_closed)?;
             Some((place, (SoundJoint { lead, ..SoundJoint::default() }, [Vec::new(), Vec::new()])))
         }));

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, SendError, SyncSender};
 use std::thread;
 
 use anyhow::{Result, ensure};
-use swarmcast_media::{Container, Exported, Format, InputExporter, Joint};
+use swarmcast_media::{Container, Exported, Format, InputExporter, Joint, Part};
 
 use super::destination::Destination;
 use super::folder_reader::Choice;
@@ -112,10 +112,14 @@ pub fn write_file(
             if group.is_first && writer.take.take_if(|it| *it == group.id.take).is_some() {
                 lead = None;
             }
-            let (mut is_found, mut held) = (false, Vec::new());
+            let (mut is_found, mut held) = (false, Vec::<Part>::new());
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
                 match joints.contains_key(&place) {
-                    true => held.push(slice.part),
+                    // A generation may end within a chunk.
+                    true => match held.last_mut().filter(|_| !group.is_saved()) {
+                        Some(part) => part.bytes.extend(slice.part.bytes),
+                        None => held.push(slice.part),
+                    },
                     false => writer.push(slice, lead)?,
                 }
                 is_found = true;

@@ -98,3 +98,29 @@ fn no_sound_is_lost_where_two_muxers_put_it_on_different_sides_of_a_keyframe() {
         }
     }
 }
+
+#[test]
+fn a_log_fills_a_gap_in_what_the_other_origin_saved() {
+    for (muxer, flags) in [("flv", ""), ("mpegts", ""), ("mpegts", " --repackage")] {
+        let rig = Rig::new();
+        let [pictures, sound] = record_halves(&rig, [muxer; 2]);
+        ["a", "b"].iter().for_each(|it| fs::remove_dir_all(rig.path(it)).unwrap());
+        for (name, runs) in [("a", &["-t 8"][..]), ("b", &["-t 3", "-ss 5.5"])] {
+            for run in runs {
+                let input = converted(&rig, "in.ts", &format!("{run} -c copy -f {muxer}"));
+                record(&rig, &input, &format!("--key key{flags}"));
+            }
+            fs::rename(rig.path("data"), rig.path(name)).unwrap();
+        }
+        fs::remove_dir_all(rig.path("a/input")).unwrap();
+        fs::remove_file(rig.path("a/input.ends")).unwrap();
+        let is_carried = (muxer, flags) == ("mpegts", "");
+        for arguments in
+            ["a b --format ts", "b a --format mp4"].iter().take(2 - usize::from(is_carried))
+        {
+            let [shown, heard] = exported(&rig, arguments);
+            let counts = [shown.len(), heard.len()];
+            assert!(shown == pictures && heard == sound, "{muxer}{flags}, {arguments}: {counts:?}");
+        }
+    }
+}
