@@ -207,6 +207,25 @@ fn h265_that_goes_on_at_an_open_group_in_the_log_is_shown_in_order() {
     assert!(times.len() > 40 && times.is_sorted(), "{times:?}");
 }
 
+#[test]
+fn h264_that_goes_on_at_an_open_group_begins_another_file() {
+    for (is_open, muxer) in [(1, "flv"), (1, "mpegts"), (0, "flv")] {
+        let rig = Rig::new();
+        let whole = encoded(&format!(
+            "{H264} -x264-params open-gop={is_open}:repeat-headers=1 -f matroska"
+        ));
+        fs::write(rig.path("in.mkv"), whole).unwrap();
+        for span in ["-t 1.5", "-ss 2.5"] {
+            let take = format!("-i {} {span} -c copy -f {muxer} -", rig.path("in.mkv").display());
+            record(&rig, &ffmpeg(&take).output().unwrap().stdout, "--repackage");
+        }
+        for (container, flags) in [("mp4", ""), ("ts", ""), ("mp4", "--rendition 0")] {
+            let export = export(&rig, container, flags);
+            assert_eq!(export.files, 1 + is_open, "{muxer} to {container} {flags}: {export:?}");
+        }
+    }
+}
+
 /// The timestamps of an export's pictures, in the order in which a decoder shows them.
 fn shown_times(rig: &Rig, options: &str, name: &str) -> Vec<i64> {
     rig.output_of(&format!("export data --output {name}{options}"));
