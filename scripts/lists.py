@@ -27,7 +27,7 @@ ISSUE_SECTIONS = {
     "tests": "The tests",
 }
 CHANGE_SECTIONS = {"upgrade": "To upgrade", "added": "Added", "fixed": "Fixed"}
-UNFOLDED_IN_README = {"lost-data", "wrong-video"}
+NAMED_IN_README = {"lost-data", "wrong-video", "damaged-input"}
 
 
 def bullets(items: list[str]) -> str:
@@ -59,16 +59,11 @@ def all_issues() -> str:
 
 
 def readme_issues() -> str:
-    """One line for each open bug: its summary, or else its first sentence."""
-    parts = []
-    for section, heading in ISSUE_SECTIONS.items():
-        issues = [issue for issue in known_issues.ISSUES if issue["section"] == section]
-        lines = bullets([issue.get("summary") or re.split(r"(?<=\.)\s", issue["says"])[0] for issue in issues])
-        if issues and section in UNFOLDED_IN_README:
-            parts.append(f"### {heading}\n\n{lines}")
-        elif issues:
-            parts.append(f"<details><summary>{heading}: {len(issues)}</summary>\n\n{lines}\n</details>\n")
-    return "\n".join(parts)
+    """A line for each bug that loses data or gives a wrong answer, and a count of the others."""
+    named = [issue for issue in known_issues.ISSUES if issue["section"] in NAMED_IN_README]
+    lines = [issue.get("summary") or re.split(r"(?<=\.)\s", issue["says"])[0] for issue in named]
+    others = len(known_issues.ISSUES) - len(named)
+    return f"{bullets(lines) or 'None is known.'}\n[The full list](docs/known-issues.md) has {others} other bugs.\n"
 
 
 def changes() -> str:
