@@ -35,3 +35,8 @@ A first version added the stream to `log_format`, for requests that nginx rewrit
 - After a crash or a full disk, nginx goes on in the middle of a line. So a line is searched for every request in it.
 - nginx logs a path decoded, so a stranger's refused path could spell such a line. Nothing is read after a refusal.
 - A cut archive, or a log of another format, stops the report, since its total would look right.
+
+## Short visits
+
+Apps that left after 12 s made the estimate 126% of nginx's bytes. We first suspected the rule for a lease that lapses, which takes its holder to have left half way. But no such lease should have lapsed: a viewer said goodbye to its peers as it stopped, and never to its tracker.
+It now gives the lease back, with its count. An app with no UDP also waits up to 0.5 s for its WebSocket to write that. A viewer that is killed, or a page that is closed with no time to send, still falls under the old rule.

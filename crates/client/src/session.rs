@@ -294,6 +294,7 @@ impl Session {
     pub fn close(mut self) -> Played {
         let played = self.driver.role().played();
         self.driver.shut_down();
+        self.driver.socket_mut().beneath().drain();
         self.driver.socket_mut().beneath().beneath().drain();
         played
     }

@@ -121,6 +121,9 @@ pub trait Role {
     /// More time may have passed than `now` has counted, as when a virtual machine has been paused.
     fn on_time_lost(&mut self) {}
 
+    /// The node is about to be dropped. Whatever is sent now is its last word.
+    fn on_shut_down(&mut self, _now: Instant, _net: &mut impl Net) {}
+
     /// The time named by [`Self::next_timer`] has come. Calling it early or late is harmless.
     fn on_timer(&mut self, now: Instant, net: &mut impl Net);
 

@@ -13,7 +13,7 @@ use hyper::header;
 use parking_lot::Mutex;
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{SocketAction, TabSecret, TcpFallback, TrackerSocket};
-use swarmcast_proto::{Instant, StreamUrl, ViewerConfig};
+use swarmcast_proto::{Instant, StreamUrl, TimeDelta, ViewerConfig};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_tungstenite::client_async_with_config;
@@ -28,6 +28,8 @@ use crate::bootstrap::is_private;
 use crate::{Socket, clock, fresh_seed};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// Leaving waits this long at most for a socket to write, or to open again if it had been idle.
+const LAST_WRITE_TIME: TimeDelta = TimeDelta::millis(500);
 const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// Datagrams that may wait in each direction. More are dropped.
 const MAX_QUEUED: usize = 64;
@@ -63,6 +65,8 @@ struct Link {
     incoming: Arc<Mutex<Vec<Vec<u8>>>>,
     /// `None` once it has been read.
     outcome: Option<oneshot::Receiver<Outcome>>,
+    /// It closes when the WebSocket has.
+    ended: std::sync::mpsc::Receiver<()>,
 }
 
 /// What has come of a call.
@@ -157,6 +161,15 @@ impl<S> Tunnelled<S> {
         self.tunnels.iter_mut().filter(|it| it.address == old).for_each(|it| it.address = new);
     }
 
+    /// Closes the WebSockets, and waits until those to servers that have answered have written what was sent.
+    pub fn drain(&mut self) {
+        let deadline = clock::now() + LAST_WRITE_TIME;
+        let answered = self.tunnels.iter_mut().filter(|it| it.state.has_ever_opened());
+        for ended in Vec::from_iter(answered.filter_map(|it| Some(it.link.take()?.ended))) {
+            let _ = ended.recv_timeout(clock::until(deadline));
+        }
+    }
+
     /// The socket beneath.
     pub fn beneath(&mut self) -> &mut S {
         &mut self.socket
@@ -214,7 +227,9 @@ impl Tunnel {
         let _ = outgoing.try_send(self.secret.to_vec());
         let (incoming, driver) = (Arc::<Mutex<Vec<_>>>::default(), self.driver.clone());
         let (tell, outcome) = oneshot::channel();
-        self.link = Some(Link { outgoing, incoming: incoming.clone(), outcome: Some(outcome) });
+        let (running, ended) = std::sync::mpsc::channel();
+        self.link =
+            Some(Link { outgoing, incoming: incoming.clone(), outcome: Some(outcome), ended });
         let deliver = move |datagram| {
             let mut incoming = incoming.lock();
             if incoming.len() < MAX_QUEUED {
@@ -223,7 +238,10 @@ impl Tunnel {
             driver.wake_by_ref();
         };
         let url = self.url.clone();
-        self.thread.spawn(async move { _ = carry(&url, queue, tell, deliver).await });
+        self.thread.spawn(async move {
+            carry(&url, queue, tell, deliver).await;
+            drop(running);
+        });
     }
 }
 

@@ -207,6 +207,12 @@ impl Role for Viewer {
         self.host.uplink.on_busy(time);
     }
 
+    /// A lease that only lapsed would be billed, and hold its share of the budget, for longer than it was used.
+    fn on_shut_down(&mut self, now: Instant, net: &mut impl Net) {
+        let (all, host) = self.split();
+        all.for_each(|it| it.give_back_lease(now, host, net));
+    }
+
     fn on_time_lost(&mut self) {
         // An answer that is waiting in the socket was signed before the loss.
         self.host.clock.retry_now();

@@ -60,6 +60,25 @@ fn viewers_with_no_peers_return_to_an_origin_that_never_heard_of_the_standbys_ep
     assert_all_follow(&swarm, ORIGIN);
 }
 
+#[test]
+fn a_viewer_that_is_stopped_gives_its_lease_back_and_is_billed_no_further() {
+    let mut swarm = pair_with(0, |swarm| swarm.http = HttpSources::Edge);
+    for at in [ORIGIN, STANDBY] {
+        swarm.origin_at(at).0.role.set_edge_budget(Some(Rate::kbps(20_000)));
+    }
+    swarm.run(TimeDelta::secs(10));
+    let viewer = swarm.join();
+    swarm.viewer(viewer).set_uses_peers(false);
+    let stats = |swarm: &mut Swarm| swarm.origin().0.role.edge_stats(Server::Edge);
+    swarm.run(TimeDelta::secs(12));
+    assert_eq!(stats(&mut swarm).leases.iter().sum::<u32>(), 1);
+    swarm.shut_down(viewer);
+    swarm.run(TimeDelta::millis(500));
+    let at_once = stats(&mut swarm);
+    swarm.run(TimeDelta::secs(30));
+    assert_eq!((at_once.leases, at_once.usage), ([0; 3], stats(&mut swarm).usage));
+}
+
 /// What the origins have granted on an edge with this `budget`, to a crowd that has no other path.
 /// If they are parted, half of the crowd can reach only the one, and half only the other.
 fn granted_on_the_edge(budget: Rate, are_parted: bool) -> Rate {

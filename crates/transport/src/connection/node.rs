@@ -64,9 +64,11 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.connections.due.min(self.role.next_timer())
     }
 
-    /// Sends a Close on every connection, without telling the role. Drop the node afterwards.
+    /// Sends the role's last word, and then a Close on every connection. Drop the node afterwards.
     pub fn shut_down(&mut self, now: Instant, out: &mut Outbox) {
-        self.split(now, out).1.close_all();
+        let (role, mut net) = self.split(now, out);
+        role.on_shut_down(now, &mut net);
+        net.close_all();
     }
 
     /// Tells the node of bytes that its driver has added, such as WebRTC's headers and HTTP,

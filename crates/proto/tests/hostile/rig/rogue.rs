@@ -55,6 +55,9 @@ impl<R: Role> Role for Tapped<R> {
     fn on_time_lost(&mut self) {
         self.role.on_time_lost();
     }
+    fn on_shut_down(&mut self, now: Instant, net: &mut impl Net) {
+        self.role.on_shut_down(now, &mut Tap(net, &mut self.rewrite));
+    }
     fn versions(&self) -> Versions {
         self.role.versions()
     }
