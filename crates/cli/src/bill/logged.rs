@@ -14,6 +14,8 @@ use crate::origin::summary::Summary;
 const LEAD_S: u64 = 5;
 /// It goes on answering from its cache for this many after the origin has last sent anything.
 const TRAIL_S: u64 = 60;
+/// The estimate is seldom so far out that whole logs would have less than this share of it.
+const LEAST_OF_ESTIMATE: f64 = 0.75;
 /// The characters in a stream's id. One that release 0.5 added has none.
 const ID_LEN: usize = 8;
 
@@ -106,6 +108,14 @@ impl Args {
                     None => logged.left_out = logged.left_out + usage,
                 }
             })?;
+        let estimate = matches.iter().fold(0.0, |sum, it| sum + it.summary.edge_bytes as f64);
+        let found = used.iter().fold(0.0, |sum, it| sum + it.bytes as f64);
+        if found < LEAST_OF_ESTIMATE * estimate && self.since.or(self.until).is_none() {
+            tracing::warn!(
+                "The logs have only {:.0}% of the estimated bytes. Is a rotated file or another edge's missing, or is there a CDN in front?",
+                100.0 * found / estimate
+            );
+        }
         for (Match { summary, .. }, usage) in matches.iter_mut().zip(used) {
             (summary.edge_bytes, summary.edge_requests) = (usage.bytes, usage.requests);
         }
