@@ -1,6 +1,7 @@
 //! `swarmcast report`.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -8,7 +9,7 @@ use anyhow::{Result, ensure};
 use super::logged::{self, Logged, Match};
 use super::{Bill, FILE, Parts, Prices, parse_price};
 use crate::origin::summary::Summary;
-use crate::serve;
+use crate::{log, serve};
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -35,6 +36,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    log::subscribe(log::Format::Text, |line| _ = writeln!(io::stderr(), "{line}"));
     // The shell puts all but the first file of a pattern among the folders.
     let is_log = |it: &PathBuf| !args.logs.files.is_empty() && it.exists() && !it.is_dir();
     let (more_logs, folders): (Vec<_>, Vec<_>) = args.folders.iter().cloned().partition(is_log);
