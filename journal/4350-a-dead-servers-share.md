@@ -31,6 +31,18 @@ The share could not simply be made small. It is also the measure for renditions 
 
 The ceiling matters only where the tracker that dies is the open one, as on seed 3. On seed 1 it is the spare, and the differences are chance.
 
+At full size, with [4351](4351-a-late-fetch-is-raced.md) too, one run each. Seeds 11 to 13 were not tuned on, and seed 3 is the one that showed the fault.
+
+| 0.6, and then now | Seed 3 | Seed 11 | Seed 12 | Seed 13 |
+|---|---|---|---|---|
+| `served` | 0.9451, **0.9884** | 0.9899, 0.9886 | 0.9910, 0.9889 | 0.9923, 0.9911 |
+| …of mobile phones | 0.855, 0.986 | 0.986, 0.986 | 0.988, 0.985 | 0.989, 0.984 |
+| `quality` | 0.663, 0.709 | 0.691, 0.710 | 0.706, 0.703 | 0.710, 0.711 |
+| Join p99, s | 40.2, 9.4 | 7.6, 7.9 | 7.8, 7.6 | 7.8, 8.1 |
+
+So the collapse is gone, but **none of the three new seeds had it, and each serves 0.001 to 0.002 less.** Their `offload` is 0.01 lower too. Most of that loss is in mid-stream, and the edge had 3 to 9% more requests. It was not traced. Fetches that are raced while the origin is lost are one suspect, and the room that is written off after a lapse is another.
+The goals of 0.995 and a `quality` of 0.8 are missed.
+
 ## The check
 
 `hostile/partitions.rs` fills an edge that has room for nine places, of which seven are given out. It parts the servers and twenty viewers at random, both ways or one way. Three times it moves two fifths of the viewers and trackers across, and it restarts a server. The figure is the most that was played in ten seconds, at a place's price, over the budget.
