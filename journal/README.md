@@ -1204,6 +1204,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4303. What old data channels carry](4303-what-old-data-channels-carry.md)
 - [4350. A dead server's share of the edge](4350-a-dead-servers-share.md)
 - [4351. A late fetch is raced](4351-a-late-fetch-is-raced.md)
+- [4352. Leases with no table: a model](4352-leases-with-no-table-a-model.md)
 - [4400. The shipped servers behind a gateway](4400-the-shipped-servers-behind-a-gateway.md)
 
 <!-- End of the list. -->
