@@ -37,13 +37,13 @@ pub fn judge(scenario: &str, run: impl Fn(Draw) -> Figures + Sync) {
     }
 }
 
-/// Goes through all of the entry's seeds at least `laps` times. Either result says what happened.
+/// Goes through all of the entry's seeds at least once, or `laps` times. Either result says what happened.
 fn judge_entry(
     entry: &Entry,
     laps: usize,
     run: impl Fn(Draw) -> Figures + Sync,
 ) -> Result<String, String> {
-    let least_runs = laps.max(entry.every_seed.into()) * entry.seeds.0.len();
+    let least_runs = laps.max(1) * entry.seeds.0.len();
     let mut runs = Runs::new();
     loop {
         let standings =
@@ -97,11 +97,11 @@ struct Standing<'a> {
 
 impl<'a> Standing<'a> {
     fn of(entry: &'a Entry, row: &'a Row, runs: &Runs) -> Self {
-        let seeds = row.seeds.as_ref().unwrap_or(&entry.seeds);
+        let seeds = row.seeds_in(entry);
         let made = Vec::from_iter(seeds.draws().map_while(|draw| runs.get_key_value(&draw)));
         let trials = Vec::from_iter(made.chunks_exact(row.runs).map(|it| row.limit.missed_in(it)));
         let has_missed = trials.iter().map(Option::is_some);
-        let verdict = row.rates().map_or(Verdict::Pass, |rates| rates.verdict(has_missed));
+        let verdict = row.rates_in(entry).map_or(Verdict::Pass, |rates| rates.verdict(has_missed));
         Self { row, seeds, trials, verdict }
     }
 

@@ -12,6 +12,8 @@ const PATIENCE: usize = 30;
 pub struct Rates {
     pub accepted: f64,
     pub caught: f64,
+    /// Nothing passes on fewer, so that a fault which only the last seeds show is seen.
+    pub least_trials: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,12 +43,14 @@ impl Rates {
         let per_clean = ((1.0 - self.caught) / (1.0 - self.accepted)).ln();
         let evidence = misses as f64 * per_miss + (trials - misses) as f64 * per_clean;
         let clean_trials_from = |from: f64| ((ESCAPES.ln() - from) / per_clean).ceil() as usize;
-        if evidence <= ESCAPES.ln() {
+        let shortest_pass = clean_trials_from(0.0).max(self.least_trials);
+        let untried = self.least_trials.saturating_sub(trials);
+        if evidence <= ESCAPES.ln() && untried == 0 {
             Verdict::Pass
-        } else if evidence >= -FALSE_ALARMS.ln() || trials >= PATIENCE * clean_trials_from(0.0) {
+        } else if evidence >= -FALSE_ALARMS.ln() || trials >= PATIENCE * shortest_pass {
             Verdict::Fail
         } else {
-            Verdict::Open { clean_trials_to_pass: clean_trials_from(evidence) }
+            Verdict::Open { clean_trials_to_pass: clean_trials_from(evidence).max(untried) }
         }
     }
 }

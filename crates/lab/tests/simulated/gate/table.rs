@@ -28,8 +28,6 @@ pub fn entry(scenario: &str) -> &'static Entry {
 #[serde(deny_unknown_fields)]
 pub struct Entry {
     pub seeds: Seeds,
-    #[serde(default)]
-    pub every_seed: bool,
     pub rows: Vec<Row>,
 }
 
@@ -47,12 +45,17 @@ pub struct Row {
 }
 
 impl Row {
+    pub fn seeds_in<'a>(&'a self, entry: &'a Entry) -> &'a Seeds {
+        self.seeds.as_ref().unwrap_or(&entry.seeds)
+    }
+
     /// A known issue that nearly always shows has none, since only its floor could get worse.
-    pub fn rates(&self) -> Option<Rates> {
+    pub fn rates_in(&self, entry: &Entry) -> Option<Rates> {
         match (self.accepted, self.caught, self.known_issue) {
             (Some(accepted), Some(caught), _) => {
                 assert!(0.0 < accepted && accepted < caught && caught < 1.0, "{self:?}");
-                Some(Rates { accepted, caught })
+                let least_trials = self.seeds_in(entry).0.len().div_ceil(self.runs);
+                Some(Rates { accepted, caught, least_trials })
             }
             (None, None, Some(_)) => None,
             _ => panic!("`{}` needs `accepted` and `caught`", self.limit),

@@ -21,19 +21,19 @@ fn judged(entry: &str, x: impl Fn(Draw) -> f64 + Sync) -> (Result<String, String
     (account, draws)
 }
 
-const ONE_ROW: &str = "seeds = '1-100'\nrows = [{ limit = 'x >= 1', RATES }]";
+const ONE_ROW: &str = "seeds = '1-18'\nrows = [{ limit = 'x >= 1', RATES }]";
 
 #[test]
 fn clean_trials_pass_as_soon_as_they_can_and_a_miss_calls_for_more() {
     let (account, draws) = judged(ONE_ROW, |_| 1.0);
     assert_eq!((account.is_ok(), draws.len()), (true, 18));
-    let (account, draws) = judged(ONE_ROW, |draw| f64::from(draw.seed != 1));
+    let (account, draws) = judged(ONE_ROW, |draw| f64::from(draw != Draw::first_of(1)));
     assert_eq!((account.is_ok(), draws.len()), (true, 27));
 }
 
 #[test]
 fn misses_at_the_caught_rate_fail_and_name_their_draws() {
-    let (account, _) = judged(ONE_ROW, |draw| f64::from(draw.seed % 5 != 0));
+    let (account, _) = judged(ONE_ROW, |draw| f64::from(draw.seed % 4 != 1));
     assert!(account.unwrap_err().contains("--seed 5 --redraw 0: x is Some(0.0)"));
 }
 
@@ -49,11 +49,21 @@ fn one_panic_fails_whatever_the_rates() {
 }
 
 #[test]
-fn seeds_come_again_with_other_draws_and_all_are_run_if_the_entry_says_so() {
-    let (_, draws) = judged(&ONE_ROW.replace("1-100", "7 9"), |_| 1.0);
+fn seeds_come_again_with_other_draws_and_all_are_run() {
+    let (_, draws) = judged(&ONE_ROW.replace("1-18", "7 9"), |_| 1.0);
     let expected = [(7, 0), (9, 0), (7, 1)].map(|(seed, redraw)| Draw { seed, redraw });
     assert_eq!(draws[..3], expected);
-    assert_eq!(judged(&format!("every_seed = true\n{ONE_ROW}"), |_| 1.0).1.len(), 100);
+    assert_eq!(judged(&ONE_ROW.replace("1-18", "1-100"), |_| 1.0).1.len(), 100);
+}
+
+#[test]
+fn three_seeds_of_twelve_that_always_miss_fail_wherever_they_come() {
+    let entry = "seeds = '1-12'
+        rows = [{ limit = 'x >= 1', missed = [0, 36], accepted = 0.045, caught = 0.36 }]";
+    for first in 1..=10 {
+        let x = |draw: Draw| f64::from(!(first..first + 3).contains(&draw.seed));
+        assert!(judged(entry, x).0.is_err(), "from seed {first}");
+    }
 }
 
 #[test]
@@ -117,7 +127,7 @@ fn chance_of_failing(rates: Rates, miss_rate: f64) -> f64 {
 #[test]
 fn every_row_accepts_what_was_measured_and_keeps_both_of_its_errors_small() {
     for (scenario, entry) in &*TABLE {
-        for (row, rates) in entry.rows.iter().filter_map(|row| Some((row, row.rates()?))) {
+        for (row, rates) in entry.rows.iter().filter_map(|row| Some((row, row.rates_in(entry)?))) {
             let [missed, of] = row.missed.map(f64::from);
             let name = format!("{scenario}: {}", row.limit);
             assert!(missed / of <= rates.accepted, "{name}");
