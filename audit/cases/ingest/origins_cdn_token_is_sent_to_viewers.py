@@ -32,11 +32,11 @@ def run(name, playlist, address_of):
     port = next(PORTS)
     background(http.server.ThreadingHTTPServer(("127.0.0.1", port), Site).serve_forever)
     show = Show(box, name, f"http://127.0.0.1:{port}{playlist}", "--require-tickets")
-    box.watch(name + "-viewer", box.run("ticket", "--data", name, "--valid", "1min", text=True).stdout.strip())
     show.until(16)
-    got = Path(box.path(name + "-viewer.ts")).read_bytes()
+    # The log has all that any viewer can be sent.
+    got = b"".join(it.read_bytes() for it in sorted(Path(box.path(name), "log").glob("*.seg")))
     if len(got) < 5 * len(SEGMENT):
-        sandbox.failed(f"{name}: the viewer got too little")
+        sandbox.failed(f"{name}: too little was sent")
     at = got.find(TOKEN.encode())
     print(f"{name}: {got[got.rfind(b'http', 0, at) : at + len(TOKEN)] if at >= 0 else 'no token'}")
     return at >= 0
