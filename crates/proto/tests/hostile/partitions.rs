@@ -91,7 +91,7 @@ fn parted_servers_keep_to_the_edges_budget_wherever_viewers_and_trackers_go() {
     }
 }
 
-/// It cannot tell that from a first start, and takes half. See `docs/limits.md`.
+/// It keeps no share on its disk, so it cannot tell that from a first start, and takes half.
 #[test]
 fn an_origin_that_restarts_with_no_tracker_to_remind_it_overspends_by_at_most_half() {
     let peak = peak_use_when_parted(147, true);
