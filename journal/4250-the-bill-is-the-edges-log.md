@@ -38,5 +38,15 @@ A first version added the stream to `log_format`, for requests that nginx rewrit
 
 ## Short visits
 
-Apps that left after 12 s made the estimate 126% of nginx's bytes. We first suspected the rule for a lease that lapses, which takes its holder to have left half way. But no such lease should have lapsed: a viewer said goodbye to its peers as it stopped, and never to its tracker.
-It now gives the lease back, with its count. An app with no UDP also waits up to 0.5 s for its WebSocket to write that. A viewer that is killed, or a page that is closed with no time to send, still falls under the old rule.
+Apps that left after 12 s made the estimate 126% of nginx's bytes. There were two causes, and we took the first for the whole until we tried SIGKILL.
+
+- A viewer said goodbye to its peers as it stopped, and never to its tracker. It now gives the lease back, with its count. An app with no UDP waits up to 0.5 s for its WebSocket to write that.
+- The holder of a lease that lapsed was taken to have left half way to its end. But it would have renewed up to 5 s before that, or 10 s in a crowd. It is now half way to when its renewal was due.
+
+| Visits | 0.6.0 | Giving back | And the due time |
+|---|---|---|---|
+| 12 s, ended by SIGTERM | 126% | 102.9%, 100.3% and 100.2% | Not run |
+| 12 s, ended by SIGKILL | Not run | 128% | 101.2% |
+| 3 to 13 s, ended by SIGKILL | Not run | Not run | 97.7% |
+
+Each figure is one run. The first two of the middle column did not yet wait for a WebSocket that had to open again. Half way is right only on average, so killed visits that all have one length can still be out.

@@ -138,7 +138,7 @@ impl UsageMeter {
         }
     }
 
-    /// The same for a lease that `ended` unrenewed. Its holder had no cause to renew if the stream had
+    /// The same for a holder that had not reported when its time to do so `ended`. Its holder had no cause to renew if the stream had
     /// made its `last_object` by then, and is otherwise taken to have left half way.
     pub fn at_end(&self, ended: Instant, last_object: Instant, made: Usage) -> Usage {
         let since_report = |then: Instant| (then - self.reported).as_secs_f64();

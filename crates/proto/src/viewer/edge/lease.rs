@@ -9,12 +9,6 @@ use crate::{Epoch, Instant, TimeDelta};
 const RETRY: TimeDelta = TimeDelta::secs(1);
 /// After refusals, the wait grows up to this many times [`RETRY`].
 const MOST_RETRIES: u32 = 30;
-/// A lease is renewed when this much of it is left: time for a TLS handshake from far away.
-const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
-/// A holder in a crowd begins this much sooner: time to give up on a silent tracker, and get in at a busy one.
-const MOVING_TIME: TimeDelta = TimeDelta::secs(10);
-/// Any other at a separate tracker needs only this long, since the next is not busy.
-const QUIET_MOVING_TIME: TimeDelta = TimeDelta::secs(5);
 /// A holder whose fetches bring nothing calls its tracker within this long, however large the crowd.
 const LONGEST_SILENCE: TimeDelta = TimeDelta::secs(24);
 
@@ -173,16 +167,9 @@ impl Lease {
     }
 
     pub fn renewal_due(&self) -> Instant {
-        // A long lease is renewed earlier, and by each holder at another time.
-        let share = f64::from(self.holder % 256 + 256) / 8_192.0;
-        let length = self.ends - self.began;
-        let is_in_crowd = self.holders() >= lease_length::CROWD as f64;
-        let for_moving = match self.place {
-            Some(_) if is_in_crowd => MOVING_TIME.min(length / 4),
-            Some(_) if self.may_have_to_move => QUIET_MOVING_TIME.min(length / 2),
-            _ => TimeDelta::ZERO,
-        };
-        (self.ends - RENEWAL_LEAD.max(for_moving + length.scaled(share))).min(self.shows_place)
+        let place = self.place.map(|_| (self.holders(), self.may_have_to_move));
+        let lead = lease_length::renewal_lead(self.ends - self.began, self.holder, place);
+        (self.ends - lead).min(self.shows_place)
     }
 
     /// From 0 to 1, how late in a crowd it calls.
@@ -208,7 +195,7 @@ impl Lease {
     /// Whether to leave its tracker alone after this much `silence`, which all holders may be hearing.
     pub fn awaits_turn(&self, now: Instant, silence: TimeDelta) -> bool {
         silence < self.turn().min(LONGEST_SILENCE.scaled(0.25 + 0.75 * self.lot()))
-            && self.portable(now + RENEWAL_LEAD).is_some()
+            && self.portable(now + lease_length::RENEWAL_LEAD).is_some()
     }
 
     /// Where the origin that made its run, or else the other, would say what has followed that.
