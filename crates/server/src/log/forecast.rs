@@ -47,6 +47,11 @@ impl Forecaster {
     /// The recording has grown by bytes that cannot be trimmed.
     pub fn count(&mut self, bytes: u64) {
         self.bytes += bytes;
+        Self::count_beside(bytes);
+    }
+
+    /// The disk has filled by bytes that do not shorten what `--retain` keeps.
+    pub fn count_beside(bytes: u64) {
         ALL_BYTES.fetch_add(bytes, Ordering::Relaxed);
     }
 

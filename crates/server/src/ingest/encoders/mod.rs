@@ -5,7 +5,6 @@
 
 mod comparisons;
 mod directory;
-mod off_air;
 mod pace;
 mod reserve;
 mod switcher;
@@ -24,7 +23,7 @@ use swarmcast_node::Earmark;
 use swarmcast_proto::{Instant, Rate};
 
 pub use self::directory::EncoderDirectory;
-use self::switcher::{Switcher, Turn};
+use self::switcher::{Saver, Switcher, Turn};
 use super::SessionQueue;
 use super::operator::Operator;
 use super::sessions::Joint;
@@ -109,7 +108,13 @@ impl Encoders {
     pub(super) fn open(&self, sessions: SessionQueue) -> Option<Instant> {
         let mut state = self.0.state.lock();
         state.switcher.limits = sessions.limits;
-        state.switcher.follows_a_run = sessions.tap.as_ref().is_some_and(|it| it.0.follows_a_run());
+        let input = sessions.rendition as u8;
+        state.switcher.new_saver = sessions.tap.clone().map(|(tap, handling)| {
+            Box::new(move || {
+                let mut session = tap.save_off_air(input, handling);
+                Box::new(move |bytes: &[u8]| session.save(bytes)) as Saver
+            }) as _
+        });
         state.sessions = Some(sessions);
         self.0.opened.notify_all();
         state.switcher.connections().next()
@@ -162,7 +167,6 @@ impl Connection {
             operator.notify(format!("Another encoder, {}, is held in reserve.", self.route));
         }
         let (mut source, mut rate, mut comparing) = (Some(source), None, None);
-        let mut saving = None;
         loop {
             if source.is_none() {
                 thread::sleep(LAST_TURN_INTERVAL);
@@ -171,20 +175,14 @@ impl Connection {
             rate = source.as_ref().map_or(rate, declared_rate);
             source.take_if(|_| read.is_none());
             let mut state = shared.state.lock();
-            let Turn { takeover, reads, off_air } = match read {
+            let Turn { takeover, reads } = match read {
                 Some(read) => state.switcher.on_read(clock::now(), self.number, read)?,
                 None => match state.switcher.poll_last_turn(clock::now(), self.number) {
                     Poll::Ready(turn) => turn?,
                     Poll::Pending => Turn::default(),
                 },
             };
-            if off_air.as_ref().is_none_or(|it| it.is_start) {
-                let tap = tap.as_ref().filter(|_| off_air.is_some());
-                saving = tap.map(|(tap, handling)| tap.save_off_air(rendition as u8, *handling));
-            }
-            if let Some((saving, off_air)) = saving.as_ref().zip(off_air) {
-                let _ = off_air.reads.into_iter().try_for_each(|read| saving.send(read));
-            }
+            tap.iter().for_each(|(tap, _)| tap.note_whole(rendition as u8, state.switcher.whole()));
             // One at a time, however often a change is wanted and called off.
             if comparing.as_ref().is_none_or(JoinHandle::is_finished) {
                 let due = state.switcher.take_comparison(self.number);

@@ -6,7 +6,6 @@ use swarmcast_media::{HeaderKeeper, MediaTime, PictureReader, Piece, Splitter, t
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::comparisons::Recent;
-use super::off_air::OffAir;
 use super::timeline::Timeline;
 use crate::ingest::source::TimestampedBytes;
 
@@ -21,6 +20,7 @@ const LEAD: TimeDelta = TimeDelta::millis(100);
 /// Frames that are further apart have a gap between them. A muxer bundles less sound than this.
 const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 
+#[derive(Clone)]
 struct Read {
     /// No other has the same.
     came: Instant,
@@ -43,8 +43,6 @@ pub struct Keyframe {
 #[derive(Clone, Copy)]
 pub struct Start {
     pub keyframe: Keyframe,
-    /// The encoder has sent no earlier keyframe.
-    pub is_first: bool,
     read: usize,
 }
 
@@ -58,7 +56,6 @@ pub struct Reserve {
     pub released: Option<Instant>,
     /// It is kept only while there is another encoder, and is dropped if the timestamps jump.
     pub recent: Option<Recent>,
-    pub off_air: OffAir,
     /// Frames are missing before or in the latest read, or only its sound has gone on.
     pub has_skipped: bool,
     headers: HeaderKeeper,
@@ -68,8 +65,9 @@ pub struct Reserve {
     reads: VecDeque<Read>,
     bytes: usize,
     keyframes: VecDeque<Keyframe>,
-    /// Its position, even after it has been given out.
-    first_keyframe: Option<Instant>,
+    /// Copies of the last reads that have been given out, as far back as their keyframe.
+    group: VecDeque<Read>,
+    group_bytes: usize,
 }
 
 impl Reserve {
@@ -89,7 +87,6 @@ impl Reserve {
         self.splitter.take_events();
         let pictures = self.pictures.push(&bytes);
         self.recent.iter_mut().for_each(|it| it.push(came, &bytes, entry.as_ref()));
-        self.off_air.push(came, &bytes, entry.as_ref());
         let read = Read { came, bytes, entry, position: None };
         let late_s = lag.as_secs_f64().clamp(0.0, MAX_LATE_S);
         while self.reads.front().is_some_and(|it| came - it.came > KEPT + lag)
@@ -115,8 +112,6 @@ impl Reserve {
             self.has_skipped |= last.is_some_and(|it| position - it > LONGEST_STEP);
             if latest.replace(position).is_none() && piece.start.is_some() {
                 self.keyframes.push_back(Keyframe { came: piece.came, time, position });
-                self.first_keyframe.get_or_insert(position);
-                self.off_air.note_keyframe(position, piece.came - LEAD);
             }
         }
         let latest = latest.or_else(|| self.timeline.position_of_lone_sound(now, piece.heard?));
@@ -166,11 +161,30 @@ impl Reserve {
         for read in self.reads.drain(..count) {
             self.bytes -= read.size();
             self.released = self.released.max(read.position);
-            released.push((read.came, read.bytes));
+            released.push((read.came, read.bytes.clone()));
+            self.group_bytes += read.size();
+            self.group.push_back(read);
         }
         let oldest = self.reads.front().map_or(Instant::NEVER, |it| it.came);
-        self.keyframes.retain(|it| it.came >= oldest);
+        let passed = self.keyframes.partition_point(|it| it.came < oldest);
+        let needed_from = self.keyframes.drain(..passed).next_back().map(|it| it.came - LEAD);
+        let is_start = |it: &Read| it.entry.is_some() && Some(it.came) <= needed_from;
+        let first = needed_from.and_then(|_| self.group.iter().rposition(is_start));
+        let kept = self.group.len() - first.unwrap_or(0);
+        while self.group.len() > kept || self.group_bytes > MAX_BYTES {
+            self.group_bytes -= self.group.pop_front().expect("it has bytes").size();
+        }
         released
+    }
+
+    /// A whole stream, headers and all, that has all that has not been given out.
+    pub fn rest(&self) -> impl Iterator<Item = &[u8]> {
+        let mut reads = self.group.iter().chain(&self.reads);
+        let first = reads.find_map(|read| {
+            let (place, headers) = read.entry.as_ref()?;
+            Some([&headers[..], &read.bytes[*place..]])
+        });
+        first.into_iter().flatten().chain(reads.map(|it| &it.bytes[..]))
     }
 
     /// The first place at which it can begin with no picture at or before this `position`.
@@ -185,8 +199,7 @@ impl Reserve {
                 read.came < keyframe.came || (read.came == keyframe.came && is_at_start)
             });
             let well_before = before.clone().filter(|(_, it)| it.came <= keyframe.came - LEAD);
-            let is_first = self.first_keyframe == Some(keyframe.position);
-            Some(Start { keyframe, is_first, read: well_before.last().or(before.next())?.0 })
+            Some(Start { keyframe, read: well_before.last().or(before.next())?.0 })
         })
     }
 

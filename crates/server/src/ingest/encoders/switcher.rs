@@ -5,13 +5,13 @@
 //! has been steady for a while. The next begins after the last picture that went out, whatever its delay.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::task::Poll;
 
 use swarmcast_media::WORRYING_LAG;
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
 use super::comparisons::{Comparison, Comparisons, Recent};
-use super::off_air::OffAirReads;
 use super::pace::Pace;
 use super::reserve::Reserve;
 use super::timeline::{Offset, REORDERING};
@@ -26,24 +26,25 @@ const STEADY: TimeDelta = TimeDelta::secs(10);
 const MEASURING_INTERVAL: TimeDelta = TimeDelta::millis(100);
 /// No encoder has this much more delay than another, whatever `--max-feed-lag` says.
 const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
-/// The end of a gap is known no better than this, even if two encoders have the same delay.
-const GAP_MARGIN: TimeDelta = TimeDelta::secs(1);
-/// An encoder in reserve is saved once it is this far ahead of the one on air. Healthy links jitter by less.
-const SAVED_LEAD: TimeDelta = TimeDelta::secs(1);
+/// Healthy links jitter by less than this.
+const PROMPT: TimeDelta = TimeDelta::secs(1);
+
+/// Saves the bytes of one stream, which ends when this is dropped.
+pub type Saver = Box<dyn FnMut(&[u8]) + Send>;
 
 #[derive(Default)]
 pub struct Switcher {
     pub limits: LagLimits,
-    /// The origin has been started again, so even its first encoder ends a gap.
-    pub follows_a_run: bool,
+    /// Begins to save an encoder that is not on air.
+    pub new_saver: Option<Box<dyn Fn() -> Saver + Send>>,
     /// By number. One that finds itself missing hangs up.
     feeds: BTreeMap<u64, Feed>,
     last_number: u64,
     on_air: Option<OnAir>,
     /// The last that was on air, if it has gone and none has followed it.
     gone: Option<Feed>,
-    /// The [`Feed::gap_end`] of any that connects before then.
-    gap_end: Option<Instant>,
+    /// When the one on air last changed or skipped, or any was not prompt.
+    troubled: Option<Instant>,
 }
 
 /// One encoder's connection.
@@ -61,8 +62,8 @@ struct Feed {
     is_kept_waiting: bool,
     /// Its connection has ended. See [`Switcher::poll_last_turn`].
     has_left: bool,
-    /// The recording may lack its frames up to this [date](super::timeline::Timeline::date).
-    gap_end: Option<Instant>,
+    /// While it is not on air.
+    saver: Option<Saver>,
 }
 
 struct OnAir {
@@ -84,8 +85,6 @@ pub struct Turn {
     pub takeover: Option<(Vec<TimestampedBytes>, Joint)>,
     /// Its own that go on air. If there are any, call [`Switcher::on_sent`] once they have.
     pub reads: Vec<TimestampedBytes>,
-    /// `None` ends any stream that earlier ones began.
-    pub off_air: Option<OffAirReads>,
 }
 
 impl Switcher {
@@ -107,7 +106,7 @@ impl Switcher {
             comparisons: Comparisons::default(),
             is_kept_waiting: false,
             has_left: false,
-            gap_end: self.gap_end.filter(|&it| now <= it),
+            saver: None,
         };
         self.feeds.insert(self.last_number, feed);
         self.last_number
@@ -142,10 +141,9 @@ impl Switcher {
         };
         let is_first = self.on_air.is_none() && !self.gone.as_ref().is_some_and(may_repeat);
         if is_first {
-            if self.gone.is_some() || self.follows_a_run {
-                self.note_gap(now);
-            }
             self.put_on_air(now, number, false);
+        } else {
+            self.feeds.get_mut(&number)?.saver = self.new_saver.as_ref().map(|new| new());
         }
         Some(is_first)
     }
@@ -154,6 +152,7 @@ impl Switcher {
     pub fn on_read(&mut self, now: Instant, number: u64, read: TimestampedBytes) -> Option<Turn> {
         let mut feed = self.feeds.remove(&number)?;
         feed.bytes.on_delivery(now);
+        feed.saver.iter_mut().for_each(|save| save(&read.1));
         let lag = self
             .last_on_air()
             .map_or(TimeDelta::ZERO, |it| it.lag() + LONGEST_FEED_LAG.min(now - it.bytes.last));
@@ -169,8 +168,9 @@ impl Switcher {
         if has_picture {
             feed.pictures.get_or_insert(Pace::since(now)).on_delivery(now);
         }
-        if feed.reserve.has_skipped && self.is_on_air(number) {
-            self.note_gap(now);
+        let is_prompt = feed.lag() < PROMPT && feed.reserve.timeline.is_level(now);
+        if !is_prompt || (feed.reserve.has_skipped && self.is_on_air(number)) {
+            self.troubled = Some(now);
         }
         let turn = match self.on_air.as_mut().filter(|it| it.number == number) {
             Some(on_air) => {
@@ -185,41 +185,16 @@ impl Switcher {
             }
             None => self.take_over(now, number, &mut feed).unwrap_or_default(),
         };
-        let off_air = turn.off_air.or_else(|| self.take_off_air(now, number, &mut feed));
         self.feeds.insert(number, feed);
-        Some(Turn { off_air, ..turn })
+        Some(turn)
     }
 
-    /// What the recording may lack of a `feed`: all that it sends around a gap, or while it is ahead.
-    fn take_off_air(&self, now: Instant, number: u64, feed: &mut Feed) -> Option<OffAirReads> {
-        let (reserve, is_on_air) = (&mut feed.reserve, self.is_on_air(number));
-        let recorded =
-            self.last_on_air().map_or(reserve.released, |Feed { reserve: aired, .. }| {
-                Some(aired.reached? + reserve.timeline.offset_if_level(&aired.timeline))
-            });
-        let lead = reserve.reached.zip(recorded).map(|(reached, recorded)| reached - recorded);
-        let doubt = gap_doubt(self.limits);
-        // It is saved for a while longer, so that a lead that comes and goes makes one stream.
-        if lead >= Some(SAVED_LEAD)
-            && (reserve.off_air.is_saving() || reserve.start_after(None).is_some())
-        {
-            feed.gap_end = Some(now + doubt);
-        }
-        let date = reserve.reached.map(|it| reserve.timeline.date(it));
-        let reads = reserve.off_air.take(!is_on_air && date.is_some() && feed.gap_end.is_some());
-        feed.gap_end.take_if(|end| is_on_air || date > Some(*end));
-        match (recorded, reserve.reached.filter(|_| reads.is_some())) {
-            (_, Some(saved)) => reserve.off_air.forget_before(saved),
-            // With less delay than the one on air, it sends a gap's video before that gap shows.
-            (Some(recorded), None) if !is_on_air => {
-                reserve.off_air.forget_before(recorded - doubt);
-                let others = self.feeds.keys().filter(|&&it| !self.is_on_air(it)).count();
-                reserve.off_air.trim_to_share(1 + others, recorded);
-            }
-            (Some(recorded), None) => reserve.off_air.forget_before(recorded),
-            (None, None) => {}
-        }
-        reads
+    /// The latest time in which, and near which, the one on air has surely left no hole.
+    pub fn whole(&self) -> Range<Instant> {
+        // No encoder's delay is known, so its copy of a hole may come this much sooner or later.
+        let doubt = self.limits.max_feed_lag.clamp(PROMPT, LONGEST_FEED_LAG) + PROMPT;
+        let shown = self.last_on_air().and_then(|it| it.pictures).map(|it| it.last - doubt);
+        self.troubled.map_or(Instant::LONG_AGO, |it| it + doubt)..shown.unwrap_or(Instant::LONG_AGO)
     }
 
     fn last_on_air(&self) -> Option<&Feed> {
@@ -272,13 +247,6 @@ impl Switcher {
         self.on_air.as_ref().is_some_and(|it| it.number == number)
     }
 
-    /// The recording may have a gap that ends `now`. Any other encoder may have the only copy, or have yet
-    /// to deliver it, even one that has yet to connect. See journal 3870.
-    fn note_gap(&mut self, now: Instant) {
-        self.gap_end = Some(now + gap_doubt(self.limits));
-        self.feeds.values_mut().for_each(|it| it.gap_end = self.gap_end);
-    }
-
     fn put_on_air(&mut self, now: Instant, number: u64, is_waiting: bool) {
         self.on_air = Some(OnAir {
             number,
@@ -288,7 +256,7 @@ impl Switcher {
             is_late: false,
             held: None,
         });
-        self.gone = None;
+        (self.gone, self.troubled) = (None, Some(now));
         self.feeds.values_mut().for_each(Feed::forget_offset);
     }
 
@@ -345,26 +313,20 @@ impl Switcher {
             is_measured: measured.is_some() || aired.is_none(),
             is_level: next.reserve.timeline.is_level(now),
         };
-        let takeover = Some((last.reserve.end_at(end), joint));
-        let may_leave_gap = !can_wait || measured.is_none();
-        if may_leave_gap {
-            self.note_gap(now);
+        if self.on_air.is_some() {
+            last.saver = self.new_saver.as_ref().map(|new| new());
+            last.saver.iter_mut().for_each(|save| last.reserve.rest().for_each(save));
         }
-        // What it sent before that keyframe does not go on air.
-        let off_air = (may_leave_gap && !start.is_first).then(|| next.reserve.off_air.start());
+        next.saver = None;
+        let takeover = Some((last.reserve.end_at(end), joint));
         next.forget_offset();
         // It can now connect again at the present, and lose nothing by that.
         if let Some(late) = self.on_air.as_ref().filter(|it| it.is_late && !has_stopped) {
             self.feeds.remove(&late.number);
         }
         self.put_on_air(now, number, true);
-        Some(Turn { takeover, reads: next.reserve.take_from(start), off_air: off_air.flatten() })
+        Some(Turn { takeover, reads: next.reserve.take_from(start) })
     }
-}
-
-/// How far to either side of a gap an encoder is saved, since its delay is not known.
-fn gap_doubt(limits: LagLimits) -> TimeDelta {
-    limits.max_feed_lag.clamp(GAP_MARGIN, LONGEST_FEED_LAG)
 }
 
 impl OnAir {

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::task::Poll;
 
+use parking_lot::Mutex;
 use swarmcast_media::ts::samples::{AAC, AUDIO_PID, H264, VIDEO_PID, pes, tables};
 use swarmcast_media::ts::{self, PACKET_BYTES};
 use swarmcast_media::{InputReader, MediaTime, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
-use super::off_air::OffAirReads;
 use super::switcher::Switcher;
 use crate::ingest::dating::time_between;
 use crate::ingest::sessions::Joint;
@@ -59,6 +60,18 @@ struct Take {
     encoder: usize,
     joint: Option<Joint>,
     bytes: Vec<u8>,
+}
+
+/// And the streams that it saves of encoders that are not on air.
+fn saving_switcher() -> (Switcher, Arc<Mutex<Vec<Vec<u8>>>>) {
+    let (mut switcher, saved) = (Switcher::default(), Arc::<Mutex<Vec<Vec<u8>>>>::default());
+    let streams = saved.clone();
+    switcher.new_saver = Some(Box::new(move || {
+        streams.lock().push(Vec::new());
+        let (nth, streams) = (streams.lock().len() - 1, streams.clone());
+        Box::new(move |bytes| streams.lock()[nth].extend(bytes))
+    }));
+    (switcher, saved)
 }
 
 fn at(ms: i64) -> Instant {
@@ -150,7 +163,13 @@ impl Case {
 
     /// What is saved on air, and off air.
     fn saved(&self) -> [Vec<Take>; 2] {
-        let (mut switcher, mut off_air) = (Switcher::default(), Vec::new());
+        let (takes, off_air, _) = self.switched();
+        [takes, off_air]
+    }
+
+    /// The same, and each span of time that was said to be whole.
+    fn switched(&self) -> (Vec<Take>, Vec<Take>, Vec<Range<Instant>>) {
+        let ((mut switcher, off_air), mut wholes) = (saving_switcher(), Vec::new());
         let first_ms = [MAIN, 1].map(|it| self.arrival_ms(it, self.phases[it]).unwrap());
         let numbers = [MAIN, 1].map(|it| switcher.connect(at(first_ms[it]), it != MAIN));
         assert_eq!(switcher.begin(at(first_ms[MAIN]), numbers[MAIN]), Some(true));
@@ -177,25 +196,15 @@ impl Case {
                 takes.push(Take { encoder, joint: Some(joint), bytes: Vec::new() });
             }
             send(&mut takes, turn.reads);
-            if let Some(OffAirReads { is_start, reads }) = turn.off_air {
-                off_air.extend(is_start.then(|| Take { encoder, joint: None, bytes: Vec::new() }));
-                send(&mut off_air, reads);
-            }
             switcher.on_sent(at(ms), numbers[encoder]);
+            wholes.push(switcher.whole());
         }
-        [takes, off_air]
-    }
-
-    /// The pictures from 10 s to a minute that are saved neither on air nor off it, and the last that is off it.
-    fn lost_and_off_air(&self) -> (Vec<i64>, Option<i64>) {
-        let numbers = |take: Take| {
-            let times = take.pictures(self).into_iter();
-            times.map(move |it| (it.ticks() - ticks(take.encoder, 0)) / (FRAME_MS * 90))
+        let take = |bytes: Vec<u8>| {
+            let is_mains = ts::frame_starts(&bytes).any(|it| it.time.ticks() < ticks(1, 0));
+            Take { encoder: usize::from(!is_mains), joint: None, bytes }
         };
-        let [on_air, off_air] =
-            self.saved().map(|takes| Vec::from_iter(takes.into_iter().flat_map(numbers)));
-        let is_lost = |it: &i64| !on_air.contains(it) && !off_air.contains(it);
-        ((5 * GROUP..30 * GROUP).filter(is_lost).collect(), off_air.iter().max().copied())
+        let off_air = off_air.lock().drain(..).map(take).collect();
+        (takes, off_air, wholes)
     }
 
     /// Checks what is recorded and what is played, and returns the encoders in the order of their takes.
@@ -381,11 +390,11 @@ fn missing_beside_a_dead_link(
     let case = Case { backup: Backup::Unlike, ..Case::drawn(Fault::Hangs).next().unwrap() };
     let padding =
         [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; PACKET_BYTES - 4]].concat().repeat(padding);
-    let mut switcher = Switcher::default();
+    let (mut switcher, off_air) = saving_switcher();
     switcher.limits.only_recorded = Some(TimeDelta::millis(6_400));
     let first = switcher.connect(at(0), false);
     assert_eq!(switcher.begin(at(0), first), Some(true));
-    let (mut recorded, mut off_air) = (Vec::new(), Vec::new());
+    let mut recorded = Vec::new();
     for number in 0..end {
         let now = at(number * FRAME_MS);
         if number < 1_000 && number % slowness == 0 {
@@ -408,10 +417,7 @@ fn missing_beside_a_dead_link(
                 switcher.poll_last_turn(now, connection)
             };
             match turn {
-                Poll::Ready(Some(turn)) => {
-                    recorded.extend(turn.reads);
-                    off_air.extend(turn.off_air.into_iter().flat_map(|it| it.reads));
-                }
+                Poll::Ready(Some(turn)) => recorded.extend(turn.reads),
                 Poll::Ready(None) => {
                     recorded.extend(switcher.disconnect(connection).unwrap_or_default())
                 }
@@ -421,8 +427,8 @@ fn missing_beside_a_dead_link(
         }
     }
     recorded.extend(switcher.hang_up());
-    [recorded, off_air].map(|reads| {
-        let bytes = Vec::from_iter(reads.into_iter().flat_map(|(_, bytes)| bytes));
+    let recorded = Vec::from_iter(recorded.into_iter().flat_map(|(_, bytes)| bytes));
+    [recorded, off_air.lock().concat()].map(|bytes| {
         let times = ts::frame_starts(&bytes).filter(|it| it.is_video).map(|it| it.time.ticks());
         let times = BTreeSet::from_iter(times);
         let sent = others.iter().flat_map(|&it| it.clone());
@@ -459,8 +465,8 @@ fn an_encoder_that_leaves_while_a_late_one_delivers_is_recorded() {
 }
 
 #[test]
-fn an_encoder_beside_a_prompt_one_is_not_recorded() {
-    assert_eq!(missing_beside_a_dead_link(1, &[&(100..900)], 0, 950), [800, 800]);
+fn an_encoder_beside_a_prompt_one_is_saved_only_in_reserve() {
+    assert_eq!(missing_beside_a_dead_link(1, &[&(100..900)], 0, 950), [800, 0]);
 }
 
 #[test]
@@ -485,26 +491,42 @@ fn what_a_prompt_encoder_delivers_after_a_stall_is_recorded_if_its_successor_lac
     let recorded = BTreeSet::from_iter(case.saved().into_iter().flatten().flat_map(numbers));
     let lost = (0..20 * GROUP).filter(|it| !recorded.contains(it)).count() as i64;
     assert_eq!(lost, 0);
-    let [_, off_air] = case.saved();
-    assert!(off_air.into_iter().flat_map(numbers).all(|it| (9 * GROUP..16 * GROUP).contains(&it)));
 }
 
 #[test]
-fn what_a_backup_delivers_around_a_fault_is_saved_whatever_its_delay() {
-    let drops = [800, 4_000].map(|ms| [Fault::Drops(ms), Fault::DropsPictures(ms)]).concat();
-    let faults = [Fault::Leaves, Fault::Hangs, Fault::LosesPicture].into_iter().chain(drops);
-    for case in faults.flat_map(Case::drawn) {
-        let (lost, last_off_air) = case.lost_and_off_air();
-        assert!(lost.is_empty(), "{lost:?}: {case:?}");
-        // The main encoder's return, 10 s after the fault, may leave a gap too.
-        assert!(last_off_air < Some(27 * GROUP), "saved until {last_off_air:?}: {case:?}");
+fn all_that_either_encoder_delivers_is_saved_whatever_the_fault_and_its_delay() {
+    let drops =
+        [0, 400, 800, 4_000].map(|ms| [Fault::Drops(ms), Fault::DropsPictures(ms)]).concat();
+    let faults = [Fault::Leaves, Fault::Hangs, Fault::Stalls, Fault::LosesPicture];
+    for case in faults.into_iter().chain(drops).flat_map(Case::drawn) {
+        let takes = case.saved().into_iter().flatten();
+        let saved =
+            BTreeSet::from_iter(takes.flat_map(|it| it.pictures(&case)).map(|it| it.ticks()));
+        for encoder in [MAIN, 1] {
+            let sent = Vec::from_iter(case.reads(encoder).into_iter().flat_map(|(.., it)| it));
+            let sent = ts::frame_starts(&sent).filter(|it| it.is_video).map(|it| it.time.ticks());
+            let lost = Vec::from_iter(sent.filter(|it| !saved.contains(it)));
+            assert!(lost.is_empty(), "{encoder}: {lost:?}: {case:?}");
+        }
     }
 }
 
 #[test]
-fn a_healthy_backup_is_not_saved_whatever_its_delay() {
+fn a_reserve_is_spare_only_well_away_from_any_hole_in_what_went_on_air() {
+    let faults = [Fault::Leaves, Fault::Hangs, Fault::LosesPicture, Fault::Drops(800)];
+    for case in faults.into_iter().chain([Fault::DropsPictures(800)]).flat_map(Case::drawn) {
+        // When the backup delivers the picture at which the fault begins.
+        let copy = at(case.fault_ms + case.delays_ms[1]);
+        let near = copy - TimeDelta::secs(2)..copy + TimeDelta::secs(2);
+        let wholes = case.switched().2;
+        assert!(
+            wholes.iter().all(|it| it.is_empty() || it.end < near.start || it.start > near.end),
+            "{case:?}"
+        );
+    }
     for case in Case::drawn(Fault::Drops(0)) {
-        assert_eq!(case.lost_and_off_air(), (vec![], None), "{case:?}");
+        let whole = case.switched().2.pop().unwrap();
+        assert!(whole.start < at(20_000) && whole.end > at(END_MS - 10_000), "{case:?}");
     }
 }
 
@@ -515,85 +537,34 @@ fn an_encoder_that_is_a_little_ahead_is_recorded_when_the_input_is_ended() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_encoder_that_is_under_a_second_ahead_is_recorded_when_the_input_is_ended() {
-    // The first is 0.8 s behind by then. From 1 s on, nothing may be lost.
+    // The first is 0.8 s behind by then.
     let lost = |end: i64| missing_beside_a_dead_link(2, &[&(0..end)], 0, end)[1];
     assert_eq!(lost(60), 0);
-    assert!(lost(40) == 0, "known issue: it is not saved");
+    assert_eq!(lost(40), 0);
 }
 
 #[test]
-fn a_backup_that_connects_just_after_a_break_or_a_restart_is_saved() {
-    let case = Case::drawn(Fault::Hangs).next().unwrap();
-    let is_saved = |mut switcher: Switcher, backup_ms: i64| {
-        let main = switcher.connect(at(4_000), false);
-        assert_eq!(switcher.begin(at(4_000), main), Some(true));
-        let backup = switcher.connect(at(backup_ms), true);
-        assert_eq!(switcher.begin(at(backup_ms), backup), Some(false));
-        let mut reads = (0..5).flat_map(|number| [(number, main), (number, backup)]);
-        reads.any(|(number, connection)| {
-            let now = at(backup_ms + number * FRAME_MS);
-            let turn = switcher.on_read(now, connection, (now, case.frame(MAIN, number)));
-            turn.unwrap().off_air.is_some()
-        })
-    };
-    let after_a_break = || {
-        let mut switcher = Switcher::default();
-        let lost = switcher.connect(at(0), false);
-        switcher.begin(at(0), lost);
-        switcher.on_read(at(0), lost, (at(0), case.frame(MAIN, 0)));
-        switcher.disconnect(lost);
-        switcher
-    };
-    let mut restarted = Switcher::default();
-    restarted.follows_a_run = true;
-    assert!(is_saved(after_a_break(), 4_500));
-    assert!(is_saved(restarted, 4_500));
-    assert!(!is_saved(after_a_break(), 13_000));
-    assert!(!is_saved(Switcher::default(), 4_500));
-}
-
-/// The one on air skips at the picture `gap`, beside so many `reserves` at this rate. Returns how many ms
-/// before it the last of them is saved from, and the bytes that they give out at once.
-fn look_back(reserves: usize, mbit_s: usize, gap: i64) -> (i64, usize) {
+fn three_backups_at_a_high_rate_are_saved_byte_for_byte_whenever_they_connect() {
     let case = Case::drawn(Fault::Hangs).next().unwrap();
     let null = [&[0x47, 0x1f, 0xff, 0x10][..], &[0xff; PACKET_BYTES - 4]].concat();
-    let padding = null.repeat(mbit_s * 125 * FRAME_MS as usize / PACKET_BYTES);
-    let mut switcher = Switcher::default();
-    let all = Vec::from_iter((0..=reserves).map(|nth| switcher.connect(at(0), nth != MAIN)));
-    all.iter().for_each(|&it| assert_eq!(switcher.begin(at(0), it), Some(it == all[MAIN])));
-    let (mut from, mut bytes) = (None, 0);
-    for number in 0..gap + 20 {
+    let padding = null.repeat(40 * 125 * FRAME_MS as usize / PACKET_BYTES);
+    let ((mut switcher, off_air), mut sent) = (saving_switcher(), vec![Vec::<u8>::new(); 3]);
+    let main = switcher.connect(at(0), false);
+    assert_eq!(switcher.begin(at(0), main), Some(true));
+    for number in 0..330 {
         let now = at(number * FRAME_MS);
-        if !(gap..gap + 15).contains(&number) {
-            switcher.on_read(now, all[MAIN], (now, case.frame(MAIN, number)));
-            switcher.on_sent(now, all[MAIN]);
-        }
-        for &connection in &all[1..] {
-            let read = [&case.frame(1, number)[..], &padding].concat();
-            let turn = switcher.on_read(now, connection, (now, read)).unwrap();
-            if let Some(OffAirReads { is_start: true, reads }) = turn.off_air {
-                from = Some(reads[0].0);
-                bytes += reads.iter().map(|(_, read)| read.len()).sum::<usize>();
+        switcher.on_read(now, main, (now, case.frame(MAIN, number)));
+        switcher.on_sent(now, main);
+        for (nth, sent) in (1..).zip(&mut sent).filter(|&(nth, _)| number >= nth * 13) {
+            if number == nth * 13 {
+                let connection = switcher.connect(now, true);
+                assert_eq!(switcher.begin(now, connection), Some(false));
             }
+            let read = [&case.frame(1, number)[..], &padding].concat();
+            sent.extend(&read);
+            switcher.on_read(now, main + nth as u64, (now, read)).unwrap();
         }
     }
-    (((at(gap * FRAME_MS) - from.unwrap()).as_secs_f64() * 1e3) as i64, bytes)
-}
-
-#[test]
-fn a_backup_at_a_high_rate_is_saved_from_well_before_a_gap() {
-    for gap in [310, 345, 380, 415] {
-        assert!(look_back(1, 40, gap).0 >= 8_000, "{gap}");
-    }
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn three_backups_at_a_high_rate_are_saved_from_well_before_a_gap() {
-    let found = [310, 345, 380].map(|gap| look_back(3, 40, gap));
-    // Each keeps its share, less a group, and the disk's queue can take it all.
-    assert!(found.iter().all(|&(ms, bytes)| ms >= 3_000 && bytes < 100_000_000), "{found:?}");
-    assert!(found.iter().all(|&(ms, _)| ms >= 8_000), "known issue: {found:?}");
+    assert!(*off_air.lock() == sent);
 }

@@ -7,7 +7,8 @@ use parking_lot::{Condvar, Mutex};
 use swarmcast_media::InputWarning;
 use swarmcast_proto::{Epoch, TimeDelta};
 
-use super::record::{Content, Record};
+use super::record::{Content, Record, Session};
+use super::whole::Whole;
 
 /// Nearly three minutes at 6 Mbit/s may await a disk that has hung. Beyond that, input goes unsaved.
 pub(super) const QUEUE_BYTES: usize = 128_000_000;
@@ -49,6 +50,9 @@ pub(super) struct News {
 #[derive(Default)]
 pub(super) struct Shared {
     pub queue: Mutex<Queue>,
+    /// Of encoders that are not on air. Nothing in it is ever `sent`.
+    pub reserves: Mutex<Queue>,
+    pub whole: Mutex<Whole>,
     pub has_room: Condvar,
     pub news: Mutex<News>,
     pub data: PathBuf,
@@ -58,7 +62,8 @@ pub(super) struct Shared {
 
 impl Shared {
     pub fn push(&self, record: Record, may_wait: bool) {
-        let mut queue = self.queue.lock();
+        let is_on_air = record.session.input < Session::OFF_AIR;
+        let mut queue = if is_on_air { self.queue.lock() } else { self.reserves.lock() };
         // On a small disk, the log that is made from a full queue could take the room for saving it.
         let most_lead =
             self.disk_bytes.map_or(QUEUE_BYTES, |it| QUEUE_BYTES.min((it / 32) as usize));

@@ -27,7 +27,7 @@ pub struct Session {
 }
 
 impl Session {
-    /// Marks the input of an encoder that was not on air. Its records alternate with those of the one that was.
+    /// Marks the input of an encoder that was not on air. Up to release 0.6, those were saved among the others.
     pub const OFF_AIR: u8 = 128;
 }
 

@@ -1,9 +1,8 @@
 //! Copies an input's bytes into the writer's queue as they pass.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Sender};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use swarmcast_media::{HeaderKeeper, InputWarning, TsHandling};
@@ -36,14 +35,25 @@ impl InputTap {
         handling: TsHandling,
         is_pipe: bool,
     ) -> impl Iterator<Item = I::Item> + use<T, I> {
-        let began = (clock::wall(), clock::now());
-        Tapped {
-            reads,
+        Tapped { reads, tap: self.begin(input, handling), is_pipe, waited: Duration::ZERO }
+    }
+
+    /// Begins a session of an encoder that is not on air.
+    pub fn save_off_air(&self, input: u8, handling: TsHandling) -> SessionTap {
+        self.begin(input | Session::OFF_AIR, handling)
+    }
+
+    /// Says that what went on air of this `input` has no hole in or near this `span` of time.
+    pub fn note_whole(&self, input: u8, span: Range<swarmcast_proto::Instant>) {
+        self.shared.whole.lock().aired.insert(input, span);
+    }
+
+    fn begin(&self, input: u8, handling: TsHandling) -> SessionTap {
+        SessionTap {
             shared: self.shared.clone(),
             session: self.new_session(input, handling),
-            began,
-            is_pipe,
-            waited: Duration::ZERO,
+            began: (clock::wall(), clock::now()),
+            most_if_live: f64::INFINITY,
             keeper: HeaderKeeper::default(),
             offset: 0,
             next_headers: 0,
@@ -56,11 +66,6 @@ impl InputTap {
         Session { id, input, handling, log_segment: self.log_segment }
     }
 
-    /// Whether the folder's log has an earlier run.
-    pub fn follows_a_run(&self) -> bool {
-        self.log_segment > 0
-    }
-
     /// The end of what an earlier run saved of this `input`, as a stream, and how long ago that came.
     pub fn last_saved(&self, input: u8) -> Option<(Vec<u8>, Duration)> {
         let (stream, time) = super::replay::last_saved(&self.shared.data, input)?;
@@ -70,18 +75,6 @@ impl InputTap {
     /// The log has something that no input has, such as subtitles, so it must not be trimmed.
     pub fn keep_log(&self) {
         self.shared.queue.lock().keeps_log = true;
-    }
-
-    /// Saves the reads that it is sent as a session of an encoder that is not on air, until it is dropped.
-    pub fn save_off_air<T: Send + 'static>(
-        &self,
-        input: u8,
-        handling: TsHandling,
-    ) -> Sender<(T, Vec<u8>)> {
-        let (sender, reads) = mpsc::channel();
-        let saved = self.save(reads.into_iter().map(Ok), input | Session::OFF_AIR, handling, false);
-        thread::spawn(|| saved.for_each(drop));
-        sender
     }
 
     /// What is wrong with the recording, or soon will be.
@@ -97,21 +90,29 @@ impl InputTap {
 
 struct Tapped<I> {
     reads: I,
+    tap: SessionTap,
+    is_pipe: bool,
+    /// How long the writer has kept us waiting in all, since its first bytes.
+    waited: Duration,
+}
+
+/// Saves one session, which ends when this is dropped.
+pub struct SessionTap {
     shared: Arc<Shared>,
     session: Session,
     /// The wall clock is read once, so that setting it cannot disorder a session.
     began: (Duration, swarmcast_proto::Instant),
-    is_pipe: bool,
-    /// How long the writer has kept us waiting in all, since its first bytes.
-    waited: Duration,
+    /// Beyond this offset it is made to wait for the disk.
+    most_if_live: f64,
     keeper: HeaderKeeper,
     offset: u64,
     /// The offset from which headers are due again.
     next_headers: u64,
 }
 
-impl<I> Tapped<I> {
-    fn save(&mut self, bytes: &[u8]) {
+impl SessionTap {
+    /// Takes its next `bytes`.
+    pub fn save(&mut self, bytes: &[u8]) {
         if bytes.is_empty() {
             return;
         }
@@ -139,9 +140,7 @@ impl<I> Tapped<I> {
         let time = wall + Duration::from_micros((clock::now() - began).as_micros() as u64);
         let record = Record { session: self.session, offset: self.offset, time, content };
         self.offset = record.end();
-        let most_if_live = FASTEST_LIVE_BYTES_PER_S * self.waited.as_secs_f64();
-        let is_unpaced = self.offset as f64 > most_if_live.max(FIRST_BURST_BYTES);
-        self.shared.push(record, self.is_pipe && is_unpaced);
+        self.shared.push(record, self.offset as f64 > self.most_if_live);
     }
 }
 
@@ -151,14 +150,18 @@ impl<T, I: Iterator<Item = io::Result<(T, Vec<u8>)>>> Iterator for Tapped<I> {
     fn next(&mut self) -> Option<I::Item> {
         let asked = Instant::now();
         let read = self.reads.next()?;
-        if self.offset > 0 {
+        if self.tap.offset > 0 {
             self.waited += asked.elapsed();
         }
-        Some(read.inspect(|(_, bytes)| self.save(bytes)))
+        if self.is_pipe {
+            let live_bytes = FASTEST_LIVE_BYTES_PER_S * self.waited.as_secs_f64();
+            self.tap.most_if_live = live_bytes.max(FIRST_BURST_BYTES);
+        }
+        Some(read.inspect(|(_, bytes)| self.tap.save(bytes)))
     }
 }
 
-impl<I> Drop for Tapped<I> {
+impl Drop for SessionTap {
     fn drop(&mut self) {
         if self.offset > 0 {
             self.send(Content::End);

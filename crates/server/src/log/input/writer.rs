@@ -8,21 +8,22 @@ use std::time::{Duration, Instant};
 use std::{io, iter, mem};
 
 use parking_lot::Mutex;
-use swarmcast_proto::Epoch;
+use swarmcast_proto::{Epoch, TimeDelta};
 
 use super::queue::{Queue, Sent, Shared, WRITE_INTERVAL};
 use super::record::{Content, Record, SentAs};
-use super::{Cover, InputTap, folder_in, segments_of};
+use super::reserves::ReserveWriter;
+use super::{Cover, InputTap, open_segments, segments_of};
 use crate::log::disk::Folder;
-use crate::log::ends::EndsFile;
 use crate::log::forecast::Forecaster;
 use crate::log::segments::Segments;
 use crate::log::space::{Capacity, Space};
-use crate::log::{create_durably, keep_private};
-use crate::vital;
+use crate::{clock, vital};
 
 /// A power cut loses no more. Syncing oftener would hold up the log's syncs on a slow disk.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+/// No encoder has this much more delay than another, so its copy of what went unsaved comes no later.
+const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
 
 /// The log's side of the saved input.
 pub struct WriterThread {
@@ -72,6 +73,7 @@ impl WriterThread {
         if let Some(last) = self.last_sent {
             self.note(Sent { open_segment: log_end, bytes: 0, ..last });
         }
+        self.shared.reserves.lock().is_closed = true;
         self.shared.queue.lock().is_closed = true;
         let _ = self.thread.join();
     }
@@ -121,7 +123,7 @@ struct Stretch {
 
 impl Writer {
     fn run(mut self) {
-        let mut run = None;
+        let (mut run, mut reserves) = (None, None);
         self.checkpoint();
         loop {
             thread::sleep(WRITE_INTERVAL);
@@ -130,6 +132,10 @@ impl Writer {
             let Queue { is_closed, keeps_log, .. } = *queue;
             let has_overflowed = mem::take(&mut queue.has_overflowed);
             drop(queue);
+            if reserves.is_none() && !self.shared.reserves.lock().records.is_empty() {
+                let writer = ReserveWriter::new(self.space.clone(), self.shared.clone());
+                reserves = Some(vital::spawn(|| writer.run()));
+            }
             let last_sent = sent.last().map(|&(_, sent)| sent);
             self.open_log_segment = last_sent.map(|it| it.open_segment).or(self.open_log_segment);
             self.uncovered_bytes = sent.iter().map(|(_, it)| it.bytes).sum();
@@ -159,7 +165,7 @@ impl Writer {
                 self.checkpoint();
             }
             if is_closed {
-                return;
+                return drop(reserves.map(JoinHandle::join));
             }
         }
     }
@@ -268,10 +274,7 @@ impl Writer {
     }
 
     fn open(&self) -> io::Result<Segments<Folder>> {
-        let folder = folder_in(&self.data);
-        create_durably(&folder).and_then(|()| keep_private(&folder))?;
-        let _ = EndsFile::beside(&folder).create();
-        Ok(Segments::recover(segments_of(&self.data), self.segment_bytes)?.0)
+        open_segments(segments_of(&self.data), self.segment_bytes)
     }
 
     fn resume(&mut self) -> io::Result<()> {
@@ -304,6 +307,7 @@ impl Writer {
     }
 
     fn stop(&mut self, fault: String) {
+        self.shared.whole.lock().saved_from = Some(clock::now() + LONGEST_FEED_LAG);
         if let Some(last) = self.stretch.take().and_then(|it| it.last) {
             (self.unnoted_stop, self.is_stop_known) = (Some(last), true);
         }

@@ -40,6 +40,8 @@ const TRIMMING: &str = "The disk is nearly full, so the log of what was sent is 
     where the saved input has the same video.";
 const TRIMMING_OTHERS: &str = "The disk is full, so the logs of matches that are not on air are being \
     trimmed where their saved input has the same video. That shortens their replays.";
+const SPARING: &str = "The recording has reached --retain, so what encoders in reserve sent is being \
+    deleted wherever it has no hole.";
 const RETAINING: &str = "The recording has reached --retain, so its oldest video is being deleted.";
 
 /// The size and free space of a disk, in bytes. One that is short of inodes counts as short of space.
@@ -158,6 +160,11 @@ impl Space {
         self.has_run_out = true;
     }
 
+    /// So many more bytes have been `written`, which the next [`Self::tidy`] makes room for.
+    pub fn count(&mut self, written: u64) {
+        self.uncounted_bytes += written;
+    }
+
     /// Deletes what it should, now that so many more bytes are `written`. Returns any news.
     pub fn tidy(&mut self, written: u64) -> Vec<String> {
         self.tidy_on(|data| Capacity::of(data).ok().flatten(), written)
@@ -177,7 +184,10 @@ impl Space {
             && self.uncounted_bytes >= self.segment_bytes / 2
         {
             let _ = self.recording.keep_within(limit, 2 * self.segment_bytes, &mut sweep);
-            self.has_deleted |= sweep.has_retired || sweep.trimmed_bytes > 0;
+            self.has_deleted |= sweep.has_retired || sweep.trimmed_bytes + sweep.spare_bytes > 0;
+            if sweep.spare_bytes > 0 {
+                self.say(SPARING);
+            }
             if !sweep.is_pending {
                 self.uncounted_bytes = 0;
             }
@@ -203,7 +213,8 @@ impl Space {
         let (capacity, log) = (Capacity::of(&self.data).ok()??, self.recording.log.list().ok()?);
         let input = self.recording.input.list().unwrap_or_default();
         let spare = capacity.free.saturating_sub(capacity.floor());
-        let held = bytes_in(&log) + bytes_in(&input);
+        let reserves = self.recording.reserves.list().unwrap_or_default();
+        let held = bytes_in(log.iter().chain(&input).chain(&reserves));
         Some(match self.retention_bytes.filter(|&limit| limit <= spare + held) {
             Some(limit) if !input.is_empty() => Room::Retained(
                 limit - self.recording.log_share(limit, &log) - 2 * self.segment_bytes,

@@ -1,5 +1,5 @@
 //! The video in one data folder. Only this deletes any that is part of the recording: either log
-//! whose input reads back sound, or the oldest under `--retain`. See journal 1702.
+//! whose input reads back sound, or under `--retain` spare reserves and the oldest. See journal 1702.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -24,13 +24,21 @@ pub struct Sweep {
     /// More of the log may turn out to be covered, once more has been read.
     pub is_pending: bool,
     pub trimmed_bytes: u64,
+    /// Those of spare reserves that have gone.
+    pub spare_bytes: u64,
     /// Some of the oldest video has gone.
     pub has_retired: bool,
 }
 
 impl Sweep {
     pub fn new() -> Self {
-        Self { allowance: 128_000_000, is_pending: false, trimmed_bytes: 0, has_retired: false }
+        Self {
+            allowance: 128_000_000,
+            is_pending: false,
+            trimmed_bytes: 0,
+            spare_bytes: 0,
+            has_retired: false,
+        }
     }
 }
 
@@ -39,6 +47,7 @@ pub struct Recording {
     pub stream: StreamKey,
     pub log: Folder,
     pub input: Folder,
+    pub reserves: Folder,
     /// Viewers may play this much of the log again, so retention spares it.
     pub rewind_window: Option<Duration>,
     soundness: Soundness,
@@ -52,6 +61,7 @@ impl Recording {
             stream,
             log: Folder::new(&segments_in(data)),
             input: input::segments_of(data),
+            reserves: input::reserves_of(data),
             rewind_window: None,
             soundness: Soundness::default(),
             dates: LogDates::default(),
@@ -75,15 +85,16 @@ impl Recording {
         bytes_in(all_but_newest(&log).iter().filter(is_covered))
     }
 
-    /// Leaves `slack` bytes of `limit` free. Covered log goes first, down to its share, and then
-    /// whatever is oldest.
+    /// Leaves `slack` bytes of `limit` free. Covered log goes first, down to its share, then spare
+    /// reserves, and then whatever is oldest.
     pub fn keep_within(&mut self, limit: u64, slack: u64, sweep: &mut Sweep) -> io::Result<()> {
         let (log, input) = (self.log.list()?, self.input.list().unwrap_or_default());
         self.dates.keep_only(&log);
-        let excess_of = |log| (bytes_in(log) + bytes_in(&input) + slack).saturating_sub(limit);
+        let besides_log = bytes_in(&input) + bytes_in(&self.reserves.list().unwrap_or_default());
+        let excess_of = |log| (bytes_in(log) + besides_log + slack).saturating_sub(limit);
         let log_share = self.log_share(limit, &log);
         let over_share = bytes_in(&log).saturating_sub(log_share);
-        if bytes_in(&log) + bytes_in(&input) > limit / 4 * 3 && !input.is_empty() {
+        if bytes_in(&log) + besides_log > limit / 4 * 3 && !input.is_empty() {
             trim::announce(&self.log);
         }
         // Log that is older than all of its input is the oldest video, which is due to go anyway.
@@ -94,6 +105,9 @@ impl Recording {
         }
         let (log, covers) = (self.log.list()?, Cover::all_in(&self.data));
         let (mut excess, mut log_bytes) = (excess_of(&log), bytes_in(&log));
+        self.drop_spare(excess, sweep)?;
+        excess = excess.saturating_sub(sweep.spare_bytes);
+        let mut reserves = &self.closed_reserves()[..];
         let window_from = self.window_of(&log).first().map_or(u64::MAX, |it| it.0);
         let (mut log, mut input) = (&log[..], &input[..]);
         while excess > 0 {
@@ -104,6 +118,17 @@ impl Recording {
                         && self.goes_before(log, it.0, &covers, is_in_share)
                 })
             });
+            if let Some(&(number, len)) = reserves.first()
+                && !is_logs_turn
+                && all_but_newest(input)
+                    .first()
+                    .is_none_or(|it| self.is_reserve_older(number, it.0))
+            {
+                self.remove_reserve(number)?;
+                (reserves, sweep.has_retired) = (&reserves[1..], true);
+                excess = excess.saturating_sub(len);
+                continue;
+            }
             let (folder, segments) = match is_logs_turn {
                 true => (&mut self.log, &mut log),
                 false => (&mut self.input, &mut input),
@@ -122,6 +147,38 @@ impl Recording {
             it.input.end <= first_input && it.log.end <= first_log && Some(it.run) < first_run
         };
         covers.iter().filter(is_spent).try_for_each(|it| fs::remove_file(it.path(&self.data)))
+    }
+
+    /// Deletes about `wanted` bytes of the reserves near which the saved input has no hole, oldest first.
+    fn drop_spare(&mut self, wanted: u64, sweep: &mut Sweep) -> io::Result<()> {
+        for (number, len) in self.closed_reserves() {
+            if sweep.spare_bytes < wanted && input::spare_mark(&self.reserves, number).exists() {
+                self.remove_reserve(number)?;
+                sweep.spare_bytes += len;
+            }
+        }
+        Ok(())
+    }
+
+    /// All but the newest, whose loss would pass for damage.
+    fn closed_reserves(&self) -> Vec<Segment> {
+        let mut segments = self.reserves.list().unwrap_or_default();
+        segments.pop();
+        segments
+    }
+
+    fn remove_reserve(&mut self, segment: u64) -> io::Result<()> {
+        trim::remove(&mut self.reserves, segment)?;
+        let _ = fs::remove_file(input::spare_mark(&self.reserves, segment));
+        Ok(())
+    }
+
+    /// Whether this segment of the reserves began before that of the `input`.
+    fn is_reserve_older(&self, reserve: u64, input: u64) -> bool {
+        let began = |folder, segment| {
+            input::first_record_from(folder, segment).map(|it| (it.session.log_segment, it.time))
+        };
+        began(&self.reserves, reserve) < began(&self.input, input)
     }
 
     /// Deletes about `wanted` bytes of the log whose input is all here and sound, oldest first.

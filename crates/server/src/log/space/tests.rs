@@ -417,3 +417,60 @@ fn restarts_on_a_full_disk_take_no_more_of_it() {
         assert!(files.starts_with(&kept) && files.len() == kept.len() + SHORT_LOG_SEGMENTS);
     }
 }
+
+/// One run of 40 pictures beside a reserve, whose first 10 are near a hole.
+fn with_a_reserve() -> Data {
+    let data = Data::new();
+    let mut log = data.open(DEFAULT_RETENTION_BYTES);
+    let tap = log.save_input_within(data.space(None, None));
+    let mut reserve = tap.save_off_air(0, TsHandling::Carry);
+    let reserves = input::reserves_of(data.folder.path());
+    let reads = (1..=40).map(|number| {
+        if number == 11 {
+            tap.note_whole(0, crate::clock::now()..Instant::NEVER);
+        }
+        reserve.save(&vec![number; PICTURE_BYTES]);
+        while !reserves.path_of(u64::from(number - 1) / 2).exists() {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        Ok(((), vec![number; PICTURE_BYTES]))
+    });
+    tap.save(reads, 0, TsHandling::Carry, false).for_each(drop);
+    drop((reserve, log));
+    data
+}
+
+/// The first pictures of the input and of the reserve, and how many each has. Neither may have a flaw.
+fn input_and_reserve(data: &Data) -> [(u8, usize); 2] {
+    let (held, mut reserve) = (data.read(), Vec::new());
+    let visit = |finding| {
+        assert!(!matches!(finding, InputFinding::Other(Finding::Flawed { .. })), "{finding:?}");
+        if let InputFinding::Intact(it) = finding {
+            reserve.extend(it.bytes().first());
+        }
+        Ok::<_, LogError>(())
+    };
+    input::replay_reserves(data.folder.path(), visit).unwrap();
+    assert_eq!(held.flaws, 0);
+    [held.input, reserve].map(|it| (it[0], it.len()))
+}
+
+#[test]
+fn retention_deletes_spare_reserves_first_and_those_beside_a_hole_with_the_video_around_them() {
+    let data = with_a_reserve();
+    assert_eq!(input_and_reserve(&data), [(1, 40); 2]);
+    assert_eq!(data.retain(1_250_000, None), [SPARING]);
+    let [input, (first, count)] = input_and_reserve(&data);
+    assert_eq!((input, first), ((1, 40), 1));
+    assert!(count <= 22, "{count}");
+    data.retain(600_000, None);
+    let [(input_first, input_count), (first, count)] = input_and_reserve(&data);
+    assert!(input_first > 10 && first > 10 && input_count + count < 28 && count <= 6);
+}
+
+#[test]
+fn a_full_disk_deletes_no_reserve() {
+    let data = with_a_reserve();
+    data.space(None, None).tidy_on(|_| Some(Capacity { free: 0, ..FILLING }), 0);
+    assert_eq!(input_and_reserve(&data), [(1, 40); 2]);
+}
