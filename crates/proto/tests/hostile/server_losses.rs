@@ -69,23 +69,39 @@ fn viewers_do_not_wait_for_what_they_gave_up_in_an_outage_of_the_edge() {
     assert!(waits.iter().all(|&it| it < secs(2)), "known issue: {waits:?} beyond the outages");
 }
 
-#[test]
-fn an_origin_that_restarts_with_its_only_tracker_in_reach_does_not_grant_anothers_leases_again() {
+/// The origin of a full edge restarts, and hears only the tracker that is returned, which has no leases.
+fn restarted_beside_a_spare_tracker(keeps_disk: bool) -> (Swarm, std::net::SocketAddr) {
     let mut swarm = full_edge(2, false);
     let [full, spare] = swarm.trackers[..] else { unreachable!() };
     let viewers = swarm.audience.clone();
     cut(&mut swarm, move |from, to| {
         (from, to) == (full, ORIGIN) || (viewers.contains(&from) && to != full)
     });
-    swarm.start_origin(ORIGIN, Some(swarm.newest().id().epoch), WALL_CLOCK + 30);
+    swarm.start_origin(ORIGIN, keeps_disk.then(|| swarm.newest().id().epoch), WALL_CLOCK + 30);
     name_trackers(&mut swarm, ORIGIN);
     swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
     swarm.run_tracker(spare, TRACKER_CAP, good_key());
     swarm.run(secs(6));
+    (swarm, spare)
+}
+
+#[test]
+fn an_origin_that_restarts_with_its_only_tracker_in_reach_does_not_grant_anothers_leases_again() {
+    let (mut swarm, spare) = restarted_beside_a_spare_tracker(true);
     let share = tracker(&swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
     assert!(share < 0.25, "it has {share} of a budget that is in use");
     swarm.run(secs(30));
     assert!(tracker(&swarm, spare).edge_share(swarm.now) >= EDGE_BUDGET.scaled(0.45));
+}
+
+#[test]
+fn with_an_empty_disk_it_keeps_to_the_budget_and_the_old_leases_draw_nothing() {
+    let (mut swarm, spare) = restarted_beside_a_spare_tracker(false);
+    let share = tracker(&swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
+    assert!(share <= 1.0, "{share}");
+    swarm.run(secs(10));
+    let played = crate::trackers::playing(&swarm);
+    assert!(played.is_empty(), "{played:?} still draw on leases of the run before");
 }
 
 #[test]
