@@ -119,8 +119,8 @@ impl InputExporter {
             self.broken_link = None;
             ended = if follows_gap { self.mark_gap(&part, true) } else { ended };
         }
-        let is_in_time = self.is_in_time(&part, lead, matches!(joint, Joint::Follows(_)));
-        if is_in_time {
+        let kept_lead = self.lead_if_in_time(&part, lead, matches!(joint, Joint::Follows(_)));
+        if let Some(lead) = kept_lead {
             self.exporter.keep_clock(lead);
         }
         if !matches!(joint, Joint::Follows(_)) {
@@ -129,7 +129,7 @@ impl InputExporter {
         if part.container() == Container::Ts {
             match joint {
                 Joint::Follows(lead) => self.restamper.move_back(lead),
-                _ if is_in_time => {}
+                _ if kept_lead.is_some() => {}
                 Joint::Break => {
                     self.restamper.splice();
                     self.retimer.get_or_insert_with(Retimer::new);
@@ -219,22 +219,22 @@ impl InputExporter {
         }
     }
 
-    fn is_in_time(&mut self, part: &Part, lead: i64, follows: bool) -> bool {
-        let Some(time) = PictureTime::first_in(part) else { return false };
+    /// If the step to this `part` is time that passed, returns the `lead` of its clock with any wraps of
+    /// MPEG-TS's timestamps. Each take counts those only from its own start.
+    fn lead_if_in_time(&mut self, part: &Part, lead: i64, follows: bool) -> Option<i64> {
+        let time = PictureTime::first_in(part)?;
         let on_old_clock =
             PictureTime { due: MediaTime::from_ticks(time.due.ticks() - lead), ..time };
         let step = |last: &LastPicture| on_old_clock.due.ticks_after(last.time.due);
         let is_slide = part.frames == 1
             && self.last.as_ref().is_none_or(|it| step(it) >= SLIDE_TICKS || !follows);
         let ticks = millis(part.duration.as_millis() as i64);
-        let Some(last) = self.last.replace(LastPicture { time, ticks, is_slide }) else {
-            return false;
-        };
+        let last = self.last.replace(LastPicture { time, ticks, is_slide })?;
         let is_in_time = step(&last) >= last.ticks
             && (lead != 0 || on_old_clock.follows_in_time(last.time, last.is_slide && follows));
         if is_in_time && last.is_slide {
             self.slide_pauses += TimeDelta::micros(step(&last) * 100 / 9);
         }
-        is_in_time
+        is_in_time.then(|| time.due.ticks() - last.time.due.ticks() - step(&last))
     }
 }
