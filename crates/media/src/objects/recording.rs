@@ -38,6 +38,8 @@ pub struct RecordingReader {
     tables: Vec<u8>,
     /// Of the last segment that had it among its pictures.
     muxed_sound: Option<aac::Config>,
+    /// Of the last segment that had pictures.
+    container: Option<Container>,
     /// What would show that the last picture so far is whole.
     end_mark: Option<(Instant, Vec<u8>)>,
     has_keyframe: bool,
@@ -136,11 +138,9 @@ impl RecordingReader {
         }
         let leading = held.iter().map(|it| it.kind).min();
         for segment in held {
-            // Other sound needs another initialisation section, from this segment's first picture on.
             if !matches!(self.reader, Some(Reader::Separate(_)))
                 && segment.kind == Kind::Video
-                && let Some(sound) = segment.sound_in_ts()
-                && self.muxed_sound.replace(sound.clone()).is_some_and(|last| last != sound)
+                && self.needs_new_reader(&segment)
             {
                 parts.extend(self.end_reader());
             }
@@ -160,6 +160,15 @@ impl RecordingReader {
             }
         }
         parts
+    }
+
+    /// A reader knows one container, and other sound needs another initialisation section from this
+    /// `segment`'s first picture on.
+    fn needs_new_reader(&mut self, segment: &Segment) -> bool {
+        let (container, sound) = (Container::of(&segment.bytes), segment.sound_in_ts());
+        let has_other_sound = sound
+            .is_some_and(|new| self.muxed_sound.replace(new.clone()).is_some_and(|it| it != new));
+        self.container.replace(container).is_some_and(|it| it != container) || has_other_sound
     }
 
     fn end_reader(&mut self) -> Vec<Part> {
