@@ -122,8 +122,7 @@ pub fn write_others(
         exporter.finish().iter().try_for_each(|it| destination.write(it))?;
         notes.extend(omissions.iter().map(|it| format!("Of those other bytes, {it}.")));
     }
-    let first = Some(path).filter(|_| destination.files() > Some(0));
-    notes.extend(first.into_iter().chain(destination.finish()?).map(|path| {
+    notes.extend(destination.finish()?.into_iter().map(|path| {
         format!("Other bytes for moments that the export has are in {}.", path.display())
     }));
     Ok(notes)
