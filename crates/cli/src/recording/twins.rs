@@ -13,6 +13,8 @@ use super::slice::Take;
 
 /// A picture that is shown again and again, such as an advert's, reaches both origins within this.
 pub const MAX_LAG: TimeDelta = TimeDelta::secs(10);
+/// Timestamps and arrivals differ by this much in a stream that comes in real time.
+const JITTER: TimeDelta = TimeDelta::secs(1);
 /// A keyframe that comes again within this many is of a still scene. Encoders alternate between two.
 const STILL_GROUPS: usize = 2;
 /// Fewer frames of sound than this may be all that one muxer put before the other began.
@@ -186,6 +188,12 @@ impl Likeness {
     }
 }
 
+/// Whether timestamps and clocks agree that these are two showings of one picture, as of an advert.
+fn comes_again(one: &Group, other: &Group) -> bool {
+    let is_borne_out = |step| size(step - (other.start - one.start)) <= JITTER;
+    one.step_to(other).is_some_and(|step| size(step) > JITTER + JITTER && is_borne_out(step))
+}
+
 fn likenesses(first: &[Group], second: &[Group]) -> Vec<Likeness> {
     let places = [first, second].map(Places::by_picture);
     let with_sound = [first, second].map(Places::by_picture_and_sound);
@@ -198,7 +206,8 @@ fn likenesses(first: &[Group], second: &[Group]) -> Vec<Likeness> {
         let recurs = |places: &[usize], at: usize| {
             places.iter().any(|it| (1..=STILL_GROUPS).contains(&it.abs_diff(at)))
         };
-        let theirs = others.iter().copied().min_by_key(|&nth| size(lag(nth)))?;
+        let others_here = others.iter().copied().filter(|&nth| !comes_again(group, &second[nth]));
+        let theirs = others_here.min_by_key(|&nth| size(lag(nth)))?;
         Some(Likeness {
             ours,
             theirs,

@@ -118,6 +118,14 @@ fn an_advert_that_comes_again_is_no_copy() {
 }
 
 #[test]
+fn each_folder_may_have_only_one_showing_of_an_advert() {
+    let picture = |it| if (40..44).contains(&it) { it - 30 } else { it };
+    let [first, second] =
+        [take(0, 0..13, 0, picture), take(1, 41..60, 300, picture)].map(with_encoders_timestamps);
+    assert_numbers(&files(first, second), &[&[0..13, 41..60]]);
+}
+
+#[test]
 fn a_slate_does_not_hide_that_the_clocks_differ() {
     let pictures: [fn(u32) -> u32; 2] =
         [|it| if it < 30 { it % 2 } else { it }, |it| if it < 20 { it + 2 } else { it % 2 }];
