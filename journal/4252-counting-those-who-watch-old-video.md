@@ -13,4 +13,4 @@ A rewound page stays in the swarm for a while, and says there that it has paused
 
 **A reload** cannot be told from a newcomer, and a page that is being closed may send nothing. Its old row lasts for a report's interval and 3 s. So the peak takes only a count that has lasted 6 s. A briefer true peak is missed, unless the match ends on it.
 
-**A restarted tracker** still counts twice a silent browser that calls it: up to 33,000 for 20,000 in the test. To take one off the restored rows for each such caller was not built. A browser that the tracker itself let in during a rush may have no row either, and admission reads that count. The figure is called an estimate, and the test keeps its bound.
+**A restarted tracker** still counts twice a silent browser that calls it: up to 33,000 for 20,000 in the test. To take one off the restored rows for each such caller was not built. A browser that the tracker itself let in during a rush may have no row either, and admission reads that count. It stays a known issue.

@@ -1,12 +1,12 @@
 // With no edge, hls.js and Shaka must go on when their origin is killed, and no player may mind if the standby
-// is killed instead. The broadcast is paid, and in the second trial has two renditions and two languages.
+// is killed instead. The broadcast is paid, with two renditions, and in the second trial two languages.
 
 import { PLAYERS, broadcast, richClip } from "./hls_rig.mjs";
-import { clip, finish, sleep } from "./rig.mjs";
+import { finish, sleep } from "./rig.mjs";
 
 const faults = [];
 for (const [victim, names] of [["first", ["hls.js", "Shaka"]], ["second", Object.keys(PLAYERS)]]) {
-  const origins = await broadcast(victim === "first" ? clip({ seconds: 130 }) : richClip(), "none", ["--repackage"]);
+  const origins = await broadcast(victim === "first" ? richClip(["eng"]) : richClip(), "none", ["--repackage"]);
   await sleep(10_000);
   const players = await Promise.all(names.map(async (name) => [name, await PLAYERS[name](origins.url)]));
   await sleep(20_000);

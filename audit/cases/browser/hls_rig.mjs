@@ -10,11 +10,12 @@ import { framesOf } from "./rig.mjs";
 const [WIDTH, HEIGHT] = [320, 180];
 
 /** The clip in two renditions, with sound in English and in French. */
-export function richClip() {
-  const [plain, path] = [clip(), clip().replace(".ts", "-rich.ts")];
-  const command = `-nostdin -v error -y -i ${plain} -map 0:v -map 0:v -map 0:a -map 0:a -c copy
+export function richClip(languages = ["eng", "fra"]) {
+  const [plain, path] = [clip(), clip().replace(".ts", `-rich-${languages.length}.ts`)];
+  const sounds = languages.map((it, nth) => `-map 0:a -metadata:s:a:${nth} language=${it}`).join(" ");
+  const command = `-nostdin -v error -y -i ${plain} -map 0:v -map 0:v ${sounds} -c copy
     -c:v:1 libx264 -preset veryfast -threads 2 -tune zerolatency -g 50 -sc_threshold 0 -b:v:1 200k
-    -metadata:s:a:0 language=eng -metadata:s:a:1 language=fra -pes_payload_size 0 -f mpegts ${SCRATCH}/rich`;
+    -pes_payload_size 0 -f mpegts ${SCRATCH}/rich`;
   if (!existsSync(path)) {
     execFileSync("ffmpeg", command.split(/\s+/));
     renameSync(`${SCRATCH}/rich`, path);

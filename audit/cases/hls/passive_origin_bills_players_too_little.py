@@ -10,7 +10,7 @@ from _hls import Feed, Player, Site, clip, failed, together, verdict
 FRAMES = clip(70)
 
 
-def share_billed(name, returns):
+def is_wrong(name, returns):
     site = Site(name, "--hls --rewind 1h --end-after 900")
     site.start("A"), site.start("B"), site.nginx()
     feed = Feed(FRAMES, site.inputs())
@@ -23,12 +23,13 @@ def share_billed(name, returns):
     players = [Player(site.edge + "/hls/master.m3u8", site.address(it), seconds=45) for it in range(1, 7)]
     [it.join(60) for it in players]
     time.sleep(8)
-    share = site.bill("AB")["edge_bytes"] / sum(int(it[2]) for it in site.edge_log())
-    print(f"{name}: the bill has {share:.1%} of nginx's bytes")
-    return share
+    logged = sum(int(it[2]) for it in site.edge_log())
+    billed, estimated = (it["edge_bytes"] / logged for it in (site.bill("AB"), site.report("AB")))
+    print(f"{name}: the bill has {billed:.1%} of nginx's bytes, and the estimate {estimated:.1%}")
+    return abs(billed - 1) > 0.03 or abs(estimated - 1) > 0.15
 
 
-control, fault = together(lambda: share_billed("away", False), lambda: share_billed("back", True))
-if abs(control - 1) > 0.03:
-    failed("the control's bill is wrong")
-verdict(abs(fault - 1) > 0.03, f"the bill has {fault:.1%} of nginx's bytes")
+control, fault = together(lambda: is_wrong("away", False), lambda: is_wrong("back", True))
+if control:
+    failed("the control's bill or estimate is wrong")
+verdict(fault, "whether the bill or its estimate is wrong")

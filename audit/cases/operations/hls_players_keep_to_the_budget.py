@@ -19,6 +19,7 @@ import threading
 import time
 from collections import Counter
 from pathlib import Path
+from statistics import mean
 from urllib.parse import urljoin
 
 from rig import BINARY, PROCESSES, failed, metrics, path, run, said, sh, spawn, stop, verdict, wait_for
@@ -115,7 +116,8 @@ def trial(name, trackers):
     time.sleep(2)
     crowd = [Player(f"11.{5 + nth // 250}.{nth % 250}.1", it) for nth, it in enumerate(tickets) if not time.sleep(0.02)]
     time.sleep(52)
-    time.sleep(8)
+    # Players fetch in step, so one reading of the estimate could be a whole segment out.
+    readings = [(time.sleep(0.4) or time.time(), figure(1, "bill_edge_bytes")) for _ in range(20)]
     everyone = [brief, *friends, *crowd]
     playing = [it for it in everyone if not it.refusal]
     if len(playing) < 10:
@@ -128,6 +130,7 @@ def trial(name, trackers):
     log = [it.split() for it in Path(path("copy.log")).read_text().splitlines()]
     read_from_log = json.loads(run("report", f"{name}1", "--json", "--edge-log", "copy.log").stdout)["edge_bytes"]
     of_log = read_from_log / sum(int(it[2]) for it in log)
+    estimated = mean(total / sum(int(it[2]) for it in log if float(it[0]) <= at) for at, total in readings)
     at_origin = [it[4] for it in log if "11.1.0." in "".join(it[5:]) and float(it[0]) > time.time() - 40]
     questions = sum("ask" in it for it in at_origin)
     if asks_trackers and not any(it[1] == "200" and it[-1] in trackers for it in log):
@@ -147,7 +150,7 @@ def trial(name, trackers):
     stop(*PROCESSES)
     print(
         f"{name}: {len(playing)} played and {counted:.0f} were counted;"
-        f" the bill had {of_log:.1%} of nginx's bytes;"
+        f" the bill had {of_log:.1%} of nginx's bytes, and the estimate {estimated:.1%};"
         f" they drew {max(windows):.1f} Mbit/s of {BUDGET_MBIT} at most, and as a rule {windows[45]:.1f};"
         f" the origin had {len(at_origin) / 40:.1f} requests a second, {questions / 40:.1f} about players"
     )
@@ -159,6 +162,7 @@ def trial(name, trackers):
         f"one was refused while there was room: {early_refusals}": not early_refusals,
         "they were miscounted": counted == len(playing),
         "the bill is not the log's": of_log == 1,
+        "the estimate is far out": 0.85 < estimated < 1.15,
         f"after the crash, a report had {reported / billed:.1%} of the bill": 0.99 < reported / billed < 1.1,
         "the budget was passed": max(windows) <= BUDGET_MBIT,
         f"{len(lost)} were lost at the takeover: {set(lost)}": not lost,

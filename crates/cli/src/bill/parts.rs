@@ -224,4 +224,15 @@ mod tests {
         parts.add_old(parts.total_of(0), 0);
         assert_eq!(parts.total().sent_bytes, 12);
     }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn a_replays_part_that_release_0_5_has_gone_on_from_counts_once() {
+        let (mut parts, mut replayed) = (Parts::default(), Summary::default());
+        replayed.sent_bytes = 5;
+        parts.set(parts.draw_id(0, 1), replayed);
+        parts.add_old(parts.total_of(0).plus(on_air(30, 40, 1)), 0);
+        assert!((6..=11).contains(&parts.total().sent_bytes));
+        assert_eq!(parts.total().sent_bytes, 6, "known issue: nothing dates that part");
+    }
 }

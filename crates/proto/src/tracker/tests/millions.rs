@@ -189,7 +189,8 @@ fn a_restarted_tracker_counts_the_silent_browsers_again_though_only_the_panel_ca
 }
 
 #[test]
-fn a_silent_browser_that_calls_a_restarted_tracker_is_counted_no_more_than_twice() {
+#[should_panic = "known issue"]
+fn a_silent_browser_that_calls_a_restarted_tracker_is_counted_once() {
     let mut crowd = Crowd::new(true, &Params::DEFAULT);
     crowd.run(10, 2, |_| true);
     crowd.run(30, 0, |_| true);
@@ -203,6 +204,7 @@ fn a_silent_browser_that_calls_a_restarted_tracker_is_counted_no_more_than_twice
     crowd.run(20, 0, |_| true);
     let counted = crowd.tracker.audience(0, Rate::ZERO).watching;
     assert!((18_000..33_000).contains(&counted), "{counted}");
+    assert!(counted < 22_000, "known issue: it counts {counted} of 20,000");
 }
 
 #[test]
