@@ -241,7 +241,7 @@ class Cluster:
                 )
                 fcntl.fcntl(life.pipes[-1].fd, 1031, 1 << 20)
                 argv += ["--input", f"{WORK}/{name}.in{n}"]
-            argv += ["--input-delay", "0"] * (len(t.rates) > 1)
+            argv += ["--input-delay", "0"] * (len(t.rates) > 1) + ["--end-after", "30"] * bool(t.standby and t.rates)
             argv += (
                 []
                 if not t.standby

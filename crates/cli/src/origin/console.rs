@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Result, ensure};
@@ -69,7 +71,15 @@ impl Console {
         stop: &Stop,
         watch_other: impl FnOnce() -> Option<Receiver<()>>,
     ) -> Result<()> {
+        let end_alone = Arc::<AtomicBool>::default();
+        signal_hook::flag::register(signal_hook::consts::SIGUSR1, end_alone.clone())?;
         server.run(|server| {
+            if end_alone.swap(false, Ordering::Relaxed) {
+                self.status.note(
+                    "Once its input has ended, this origin will not wait for a silent partner.",
+                );
+                server.end_alone_after(TimeDelta::ZERO);
+            }
             self.update(server);
             if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;

@@ -72,9 +72,10 @@ pub struct Args {
     /// Take udp:// only from this address; repeat it for more [default: from anyone]
     #[arg(long, value_name = "IP")]
     input_from: Vec<IpAddr>,
-    /// End the broadcast once the encoder or HLS stream has been away this long [default: wait for it]
+    /// End the broadcast once the encoder or HLS stream has been away this long. If the input of one of
+    /// a pair ends, the other origin must have been silent for as long [default: wait for them]
     #[arg(long, value_name = "SECONDS")]
-    end_after: Option<u32>,
+    pub end_after: Option<u32>,
     #[command(flatten)]
     pub encoders: EncoderArgs,
 }
@@ -101,7 +102,7 @@ pub struct EncoderArgs {
     #[arg(long)]
     drop_late_encoder: bool,
     /// The most that one encoder can be behind another, be it a backup or the other origin's. A change
-    /// of encoder skips that much, unless the lag can be measured [default: 8]
+    /// of encoder skips that much, unless the lag can be measured [default: 8, or 30 for the other origin's]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u8).range(..=30))]
     pub max_feed_lag: Option<u8>,
 }
@@ -353,8 +354,8 @@ fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {
     ensure!(!args.public_input, "--public-input is for an HLS playlist; check --input");
     let has_encoder = args.input.iter().any(|source| matches!(source, Source::Encoder(..)));
     ensure!(
-        has_encoder || (args.input_key.is_none() && args.end_after.is_none()),
-        "--input-key and --end-after are for an encoder; check --input"
+        has_encoder || args.input_key.is_none(),
+        "--input-key is for an encoder; check --input"
     );
     let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
     ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");

@@ -273,6 +273,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let parts = Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates };
     let mut server = assemble((args, &args.input.encoders), parts, socket)?;
     server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
+    if let Some(seconds) = args.input.end_after {
+        server.end_alone_after(TimeDelta::secs(seconds.into()));
+    }
     paid_partner.iter().for_each(|it| it.guard(&mut server));
     let readings = Readings::new(ledger, args.dashboard.prices, &args.data);
     Console::new(

@@ -179,6 +179,8 @@ impl Worker {
         let mut server = origin::assemble((args, encoder_args), parts, socket)?;
         self.changes.0.iter().try_for_each(|change| server.apply(change.clone()))?;
         server.share(&self.budget);
+        // Its input ends only by the operator's command.
+        server.end_alone_after(TimeDelta::ZERO);
         Ok(server)
     }
 

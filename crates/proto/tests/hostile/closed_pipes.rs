@@ -3,7 +3,7 @@
 use swarmcast_proto::{Instant, Origin, TimeDelta};
 
 use crate::failover::{assert_all_follow, cut, pair_with};
-use crate::failover_progress::{ended, finish};
+use crate::failover_progress::{end_alone_after, ended, finish};
 use crate::rig::*;
 use crate::successors::join_the_edge;
 
@@ -11,13 +11,19 @@ fn piped_pair() -> Swarm {
     with_pipes(pair_with(2, |_| {}))
 }
 
-fn with_pipes(mut swarm: Swarm) -> Swarm {
+/// Each has `--end-after 30`.
+fn with_pipes(swarm: Swarm) -> Swarm {
+    let mut swarm = with_no_word(swarm);
+    [ORIGIN, STANDBY].into_iter().for_each(|at| end_alone_after(&mut swarm, at, 30));
+    swarm
+}
+
+fn with_no_word(mut swarm: Swarm) -> Swarm {
     [ORIGIN, STANDBY].into_iter().for_each(|at| swarm.origin_at(at).0.role.note_pipe());
     swarm
 }
 
-fn closed_while_the_standby_stands_still(pause_s: i64) -> Swarm {
-    let mut swarm = piped_pair();
+fn closed_while_the_standby_stands_still(mut swarm: Swarm, pause_s: i64) -> Swarm {
     swarm.host(STANDBY).paused = true;
     finish(&mut swarm, ORIGIN);
     swarm.run(TimeDelta::secs(pause_s));
@@ -30,17 +36,40 @@ fn closed_while_the_standby_stands_still(pause_s: i64) -> Swarm {
 #[test]
 fn an_input_that_ends_while_the_standby_stands_still_leaves_the_broadcast_to_it() {
     for pause_s in [4, 25] {
-        let swarm = closed_while_the_standby_stands_still(pause_s);
+        let swarm = closed_while_the_standby_stands_still(piped_pair(), pause_s);
         assert_eq!(ended(&swarm), 0, "{pause_s} s");
         assert_all_follow(&swarm, STANDBY);
     }
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn so_does_one_that_ends_while_the_standby_stands_still_for_over_half_a_minute() {
-    let swarm = closed_while_the_standby_stands_still(35);
-    assert_eq!(ended(&swarm), 0, "known issue: it passes for lost");
+    for pause_s in [35, 300] {
+        let swarm =
+            closed_while_the_standby_stands_still(with_no_word(pair_with(2, |_| {})), pause_s);
+        assert_eq!(ended(&swarm), 0, "{pause_s} s");
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn a_lone_survivor_stays_until_the_operator_says_that_the_broadcast_is_over() {
+    for (lost, survivor) in [(STANDBY, ORIGIN), (ORIGIN, STANDBY)] {
+        for lost_s in [0, 5, 40] {
+            let mut swarm = with_no_word(pair_with(2, |_| {}));
+            swarm.hosts.remove(&lost);
+            swarm.run(TimeDelta::secs(lost_s));
+            finish(&mut swarm, survivor);
+            swarm.run(TimeDelta::secs(120));
+            let now = swarm.now;
+            let role = &swarm.origin_at(survivor).0.role;
+            assert!(role.awaits_word_of_end(now) && !role.is_done(now), "{lost}, {lost_s} s");
+            assert_eq!(ended(&swarm), 0);
+            end_alone_after(&mut swarm, survivor, 0);
+            swarm.run(MAX_DELAY);
+            assert_eq!(ended(&swarm), 2, "{lost} was lost {lost_s} s before");
+        }
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@ use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Event, Rate, State, TimeDelta};
 
 use crate::failover::{cut, pair_with};
-use crate::failover_progress::{ended, finish};
+use crate::failover_progress::{end_alone_after, ended, finish};
 use crate::rig::*;
 use crate::successors::join_the_edge;
 
@@ -147,6 +147,7 @@ fn the_standby_signs_the_end_if_the_origin_is_lost_after_the_last_keyframe() {
             swarm.origin_at(origin).1.keyframe_interval = Some(TimeDelta::secs(4));
         }
         swarm.run(TimeDelta::millis(12_700 - swarm.now.as_micros() / 1_000 % 4_000));
+        end_alone_after(&mut swarm, STANDBY, 0);
         swarm.hosts.remove(&ORIGIN);
         swarm.run(TimeDelta::millis(lost_ms));
         finish(&mut swarm, STANDBY);

@@ -124,6 +124,7 @@ fn two_encoders_whose_frames_follow_the_picture_in_size_repeat_nothing() {
 #[test]
 fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     let (mut swarm, lag) = (pair_with(3, |_| {}), TimeDelta::millis(2_500));
+    swarm.origin_at(STANDBY).0.role.set_max_feed_lag(TimeDelta::secs(8));
     let studio = swarm.origin_at(STANDBY).1;
     studio.has_own_encoder = true;
     studio.connect_with_lag(lag);
@@ -138,6 +139,7 @@ fn nor_does_one_that_is_parted_from_the_origin_or_has_never_heard_it() {
         let mut swarm = pair_with(3, |_| {});
         let is_parted = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        swarm.origin_at(STANDBY).0.role.set_max_feed_lag(TimeDelta::secs(8));
         let studio = swarm.origin_at(STANDBY).1;
         studio.has_own_encoder = true;
         studio.connect_with_lag(TimeDelta::millis(lag_ms));
@@ -149,6 +151,28 @@ fn nor_does_one_that_is_parted_from_the_origin_or_has_never_heard_it() {
         // The standby waits out the lag, and viewers who played on meanwhile wait again.
         swarm.run(TimeDelta::secs(22));
         assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn a_standby_that_is_not_told_how_far_its_encoder_can_lag_warns_and_repeats_nothing() {
+    for (lag_s, is_lost) in [(14, true), (14, false), (28, true)] {
+        let mut swarm = pair_with(2, |_| {});
+        swarm.start_origin(STANDBY, None, WALL_CLOCK);
+        swarm.promises.late = Some(Default::default());
+        let studio = swarm.origin_at(STANDBY).1;
+        studio.has_own_encoder = true;
+        studio.connect_with_lag(TimeDelta::secs(lag_s));
+        swarm.run(TimeDelta::secs(lag_s + 9));
+        assert!(swarm.origin_at(STANDBY).0.role.needs_max_feed_lag());
+        swarm.promises.repeats = Some(0);
+        match is_lost {
+            true => drop(swarm.hosts.remove(&ORIGIN)),
+            false => drop(cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY))),
+        }
+        swarm.run(TimeDelta::secs(70));
+        assert_eq!(swarm.promises.repeats, Some(0), "{lag_s} s, {is_lost}");
+        swarm.assert_all_play();
     }
 }
 

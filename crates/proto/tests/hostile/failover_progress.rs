@@ -139,6 +139,12 @@ pub fn finish(swarm: &mut Swarm, at: SocketAddr) {
     origin.role.finish(now);
 }
 
+/// As `--end-after` does.
+pub fn end_alone_after(swarm: &mut Swarm, at: SocketAddr, silence_s: i64) {
+    let now = swarm.now;
+    swarm.origin_at(at).0.role.end_alone_after(now, TimeDelta::secs(silence_s));
+}
+
 #[test]
 fn an_origin_whose_input_runs_out_yields_to_a_standby_that_has_input() {
     let mut swarm = pair();
@@ -215,11 +221,10 @@ fn the_broadcast_ends_when_that_pipe_closes_too() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn an_input_that_is_no_pipe_and_ends_while_the_standby_stands_still_leaves_the_broadcast_to_it() {
     let mut swarm = pair_with(2, |_| {});
     swarm.host(STANDBY).paused = true;
     finish(&mut swarm, ORIGIN);
     swarm.run(TimeDelta::secs(4));
-    assert_eq!(ended(&swarm), 0, "known issue: it passes for lost");
+    assert_eq!(ended(&swarm), 0);
 }

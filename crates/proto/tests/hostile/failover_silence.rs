@@ -9,7 +9,7 @@ use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{TakeoverCause, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, epochs, pair, pair_with};
-use crate::failover_progress::{ended, finish};
+use crate::failover_progress::{end_alone_after, ended, finish};
 use crate::rig::*;
 use crate::successors::join_the_edge;
 
@@ -32,6 +32,7 @@ fn an_input_that_ends_while_the_origin_stands_still_leaves_the_broadcast_to_the_
 fn the_broadcast_ends_if_the_standby_is_lost_as_the_input_runs_out() {
     let mut swarm = pair_with(3, |_| {});
     swarm.hosts.remove(&STANDBY);
+    end_alone_after(&mut swarm, ORIGIN, 0);
     finish(&mut swarm, ORIGIN);
     swarm.run(TimeDelta::secs(3));
     assert_eq!(ended(&swarm), 3);

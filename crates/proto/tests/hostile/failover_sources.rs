@@ -18,6 +18,7 @@ fn a_standby_whose_encoder_is_replaced_by_one_with_more_delay_repeats_nothing() 
         (studio.has_own_encoder, studio.varies_sizes) = (true, false);
         studio.connect_with_lag(TimeDelta::secs(4));
         standby.role.on_new_source();
+        standby.role.set_max_feed_lag(TimeDelta::secs(8));
         swarm.run(TimeDelta::millis(4_000 + before_loss_ms));
         swarm.hosts.remove(&ORIGIN);
         swarm.run(TimeDelta::secs(15));

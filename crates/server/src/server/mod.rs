@@ -129,6 +129,11 @@ impl Server {
         self.driver.role_mut().defer_to_paid_partner(was_paid);
     }
 
+    /// See [`Origin::end_alone_after`].
+    pub fn end_alone_after(&mut self, silence: TimeDelta) {
+        self.driver.role_mut().end_alone_after(clock::now(), silence);
+    }
+
     /// See [`Origin::has_paid_partner`].
     pub fn has_paid_partner(&self) -> bool {
         self.driver.role().has_paid_partner()
@@ -285,7 +290,7 @@ impl Server {
             is_heard: origin.hears_partner(clock::now()),
         });
         Snapshot {
-            pipeline: self.pipeline.snapshot(),
+            pipeline: self.pipeline.snapshot(self.driver.role()),
             is_active: origin.is_active(),
             partner,
             trackers: origin.trackers(),

@@ -1,6 +1,6 @@
 //! One stream's way through a server: from its input to the origin, to the log, and to the gateway.
 
-use swarmcast_media::{Damage, Part, picture_height, ts};
+use swarmcast_media::{Damage, InputWarning, Part, picture_height, ts};
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
@@ -243,7 +243,8 @@ impl Pipeline {
         }
     }
 
-    pub(super) fn snapshot(&self) -> PipelineSnapshot {
+    pub(super) fn snapshot(&self, origin: &Origin) -> PipelineSnapshot {
+        let of_pair = pair_warnings(origin);
         PipelineSnapshot {
             has_ended: self.ingest.is_none(),
             read_bytes: self.read_bytes,
@@ -253,11 +254,31 @@ impl Pipeline {
             damage: self.damage,
             input_lag: self.ingest.as_ref().and_then(Ingest::lag),
             is_too_old: self.ingest.as_ref().is_some_and(Ingest::is_too_old),
-            input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
+            input_warnings: self.ingest.iter().flat_map(Ingest::warnings).chain(of_pair).collect(),
             declared_rates: self.declared_rates,
             is_disk_slow: self.recorder.is_slow(),
             rewind: self.rewind().map(Rewind::stats),
             disk_fault: self.disk.fault(),
         }
     }
+}
+
+/// What an origin with a partner cannot know of the other's input, and the operator can.
+fn pair_warnings(origin: &Origin) -> impl Iterator<Item = InputWarning> + use<> {
+    let end = origin.awaits_word_of_end(clock::now()).then(|| InputWarning {
+        code: "end_unconfirmed",
+        text: format!(
+            "The input has ended, but the other origin is silent and may still have its own. If the \
+             broadcast is over, end it with: kill -USR1 {}",
+            std::process::id()
+        ),
+    });
+    let lag = origin.needs_max_feed_lag().then(|| InputWarning {
+        code: "feed_lag_unknown",
+        text:
+            "Nothing shows how far apart the two origins' encoders are, so a takeover would skip \
+               30 s. Give both origins --max-feed-lag."
+                .into(),
+    });
+    end.into_iter().chain(lag)
 }

@@ -57,8 +57,8 @@ pub(super) struct FeedLag {
     last_source: Option<LastSource>,
     pub sizes: FrameSizes,
     pub file: FileLag,
-    /// The most that our own encoder's feed is taken to lag, if nothing shows how much it does.
-    pub bound: TimeDelta,
+    /// The operator's word on the most that our own feed lags.
+    pub declared: Option<TimeDelta>,
 }
 
 impl FeedLag {
@@ -73,7 +73,7 @@ impl FeedLag {
             last_source: None,
             sizes,
             file,
-            bound: UNKNOWN_FEED_LAG,
+            declared: None,
         }
     }
 
@@ -180,10 +180,10 @@ impl FeedLag {
         // A lag can repeat only what the other has had that was new.
         let calm =
             self.sizes.partners_last.zip(self.partners.back()).map(|(new, last)| last.came - new);
-        let is_safe = is_known
-            || self.by_new_frames().is_some()
-            || calm > Some(self.bound + LONGEST_STEP_BACK);
-        self.fitting().filter(|&it| !is_safe && it <= self.bound).max()
+        let bound = self.declared.unwrap_or(UNKNOWN_FEED_LAG);
+        let is_safe =
+            is_known || self.by_new_frames().is_some() || calm > Some(bound + LONGEST_STEP_BACK);
+        self.fitting().filter(|&it| !is_safe && it <= bound).max()
     }
 
     /// The lag that fits, and that the sizes bear out.
@@ -245,9 +245,17 @@ impl FeedLag {
         self.measured().unwrap_or_default()
     }
 
-    /// The same, but the bound if there are two encoders and nothing shows it, and the most that fits in a loop.
+    /// Whether there are two encoders, and neither their video nor the operator says how far apart.
+    pub fn is_unbounded(&self) -> bool {
+        self.declared.is_none() && self.at_worst() >= self.history
+    }
+
+    /// The same as [`Self::get`], but the most that it can be if there are two encoders and nothing shows it, and the most that fits in a loop.
     pub fn at_worst(&self) -> TimeDelta {
-        let lag = self.measured().or(self.has_other_encoder().then_some(self.bound));
+        // A keyframe or two may differ only because one of us has missed them.
+        let unknown = if self.shares_none_of(LATEST) { self.history } else { UNKNOWN_FEED_LAG };
+        let most = self.declared.unwrap_or(unknown);
+        let lag = self.measured().or(self.has_other_encoder().then_some(most));
         lag.unwrap_or_default().max(self.most_in_a_loop().unwrap_or_default())
     }
 
