@@ -35,8 +35,10 @@ pub struct Opening {
     /// No viewer plays what is this old.
     max_delay: TimeDelta,
     began: Instant,
+    /// The lag that it is known to have begun with, if that was too much to be played.
+    known_lag: TimeDelta,
     gain: TimeDelta,
-    /// When it last surged, and its gain by then.
+    /// When it last surged, and all that it had made up by then.
     surged: Instant,
     surged_to: TimeDelta,
     least_lag: TimeDelta,
@@ -51,6 +53,7 @@ impl Opening {
         Self {
             max_delay,
             began: now,
+            known_lag: if lag >= max_delay { lag } else { TimeDelta::ZERO },
             gain: TimeDelta::ZERO,
             surged: now,
             surged_to: TimeDelta::ZERO,
@@ -68,16 +71,18 @@ impl Opening {
     pub fn read(&mut self, now: Instant, Reading { gain, lag, is_draining }: Reading) -> TimeDelta {
         let gain = gain.max(self.gain);
         let mut older_by = gain - std::mem::replace(&mut self.gain, gain);
+        self.least_lag = self.least_lag.min(lag);
+        let made_up = gain + (self.known_lag - self.least_lag).max(TimeDelta::ZERO);
         let is_early = now - self.began < LENGTH;
         let is_surge =
-            gain - self.surged_to > (now - self.surged).scaled(FASTEST_CLOCK) + TOLERANCE;
+            made_up - self.surged_to > (now - self.surged).scaled(FASTEST_CLOCK) + TOLERANCE;
         if (is_surge && (is_early || now < self.unsure_until)) || (is_draining && !is_early) {
-            (self.surged, self.surged_to, self.unsure_until) = (now, gain, now + MOST_PATIENCE);
+            (self.surged, self.surged_to, self.unsure_until) = (now, made_up, now + MOST_PATIENCE);
             // Viewers must skip in any case. Any who began within the backlog would stay that far behind.
-            older_by = if gain >= self.max_delay { gain } else { older_by };
+            older_by =
+                Some(gain + self.known_lag).filter(|&it| it >= self.max_delay).unwrap_or(older_by);
         }
-        self.least_lag = self.least_lag.min(lag);
-        let patience = gain.scaled(PATIENCE_IN_GAINS).max(LEAST_PATIENCE);
+        let patience = made_up.scaled(PATIENCE_IN_GAINS).max(LEAST_PATIENCE);
         if lag >= self.least_lag + STALL {
             self.stalled = now;
         } else if now - self.surged.max(self.stalled) >= patience {

@@ -357,3 +357,18 @@ fn a_pipes_next_writer_may_begin_with_a_backlog_too() {
     let reads = Vec::from_iter(stamps.map(|it| dater.read(at(40_000), at(40_000), &picture(it))));
     assert_eq!(dater.dates.of(reads[0]), at(32_000));
 }
+
+#[test]
+fn viewers_begin_at_the_present_after_a_long_backlog_whose_age_was_known_too() {
+    let mut before = dater();
+    (0..10_000).step_by(40).for_each(|ms| _ = age(&mut before, ms, &picture(ms)));
+    let mut after = Dater::new(before.dates.clone(), true);
+    drop(before);
+    let reads = Vec::from_iter((10_000..46_000).step_by(40).map(|stamp| {
+        let now = at(stamp.max(40_000 + (stamp - 10_000) / 20));
+        (stamp, after.read(now, now, &picture(stamp)))
+    }));
+    let is_playable = |came| at(42_000) - after.dates.of(came) < too_old(MAX_DELAY);
+    let first = reads.into_iter().find(|it| is_playable(it.1)).unwrap().0;
+    assert!((41_000..42_000).contains(&first), "{first}");
+}
