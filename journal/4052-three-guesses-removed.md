@@ -16,4 +16,4 @@ Each has a warning that names the option, and the last two stand before any view
 | Compare the partner's pictures with ours | It would measure the lag and skip nothing. The standby has the partner's video only with `--rewind`, and would have to decode it. |
 | Take a closed port for a lost partner | Its process may be starting again, with an encoder that is still sending. |
 
-**What is left.** An origin that has never heard its partner still ends the broadcast by itself. Viewers still allow such a standby 8 s of lag, and a takeover over a silent slate still [takes the least lag that fits](2606-what-is-new-over-a-slate.md). Those two stay a known issue.
+**What is left.** An origin that has never heard its partner still ends the broadcast by itself. Viewers still allow such a standby 8 s of lag, and a takeover over a silent slate still [takes the least lag that fits](2606-what-is-new-over-a-slate.md). Those two, and a declared lag that is false, stay a known issue. The skip of 30 s is another.

@@ -176,6 +176,38 @@ fn a_standby_that_is_not_told_how_far_its_encoder_can_lag_warns_and_repeats_noth
     }
 }
 
+/// The origin has just been lost, and nothing shows the lag of the standby's own encoder.
+fn lost_beside_an_unlike_encoder(lag_s: i64, declared_s: Option<i64>) -> Swarm {
+    let mut swarm = pair_with(2, |_| {});
+    swarm.start_origin(STANDBY, None, WALL_CLOCK);
+    (swarm.promises.late, swarm.promises.repeats) = (Some(Default::default()), Some(0));
+    let (standby, studio) = swarm.origin_at(STANDBY);
+    declared_s.into_iter().for_each(|it| standby.role.set_max_feed_lag(TimeDelta::secs(it)));
+    studio.has_own_encoder = true;
+    studio.connect_with_lag(TimeDelta::secs(lag_s));
+    swarm.run(TimeDelta::secs(lag_s + 9));
+    swarm.hosts.remove(&ORIGIN);
+    swarm
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_takeover_by_an_encoder_of_unknown_lag_skips_no_more_than_8_s() {
+    let mut swarm = lost_beside_an_unlike_encoder(2, None);
+    swarm.run(TimeDelta::millis(11_500));
+    let is_back = swarm.audience.iter().all(|&it| swarm.is_playing(it));
+    swarm.run(TimeDelta::secs(22));
+    swarm.assert_all_play();
+    assert!(is_back, "known issue: it skips 30 s");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_standby_that_lags_by_more_than_it_is_told_repeats_nothing() {
+    let mut swarm = lost_beside_an_unlike_encoder(14, Some(8));
+    assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: it repeats the excess");
+}
+
 #[test]
 fn a_standby_that_is_told_how_far_its_encoder_can_lag_skips_no_more_than_that() {
     let mut swarm = pair_with(3, |_| {});

@@ -340,6 +340,19 @@ fn a_backlog_that_drains_slowly_is_known_by_its_sound_within_seconds() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn nor_is_the_start_of_a_backlog_that_drains_slowly_played() {
+    let (mut dater, mut let_through) = (dater(), 0);
+    for stamp in (0..60_000).step_by(40) {
+        let now = at(stamp * 100 / 115);
+        let came = dater.read(now, now, &[picture(stamp), frame(SOUND_PID, stamp)].concat());
+        let_through += i64::from(dater.dates.is_sure(now, came));
+    }
+    assert!(let_through * 40 * 100 / 115 <= 5_000, "{let_through} pictures");
+    assert_eq!(let_through, 0, "known issue: its sound shows the gain too late");
+}
+
+#[test]
 fn a_connection_that_breaks_off_within_its_backlog_has_nothing_played() {
     let mut dater = dater();
     let stamps = (0..3_000).step_by(40);
