@@ -1184,6 +1184,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4001. What the checks of 0.6.0 left untraced](4001-what-the-last-checks-left-untraced.md)
 - [4050. A backlog at the start of a source](4050-a-backlog-at-the-start.md)
 - [4051. Saving every encoder](4051-saving-every-encoder.md)
+- [4052. Three guesses about the other encoder, removed](4052-three-guesses-removed.md)
 - [4100. An HLS segment is known by its bytes](4100-an-hls-segment-is-known-by-its-bytes.md)
 - [4101. Loose playlists and cookies](4101-loose-playlists-and-cookies.md)
 - [4102. A viewer in another folder checks each segment](4102-another-folder-is-checked.md)
