@@ -1,6 +1,5 @@
 // A browser asks before it sends some headers: an old one before `Range`, and any before CMCD's.
 
-import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Nginx } from "./rig/nginx.js";
@@ -27,6 +26,8 @@ test("the origin and the edge answer a page that sends headers of its own", asyn
       const response = await fetch(url, { headers: { "CMCD-Session": 'sid="1"' } }).catch(() => {});
       return response?.text();
     }, url);
-  assert.match(await read(`http://${origin.host.ip}:7350/status`), /"state"/);
+  // It is 503 until the origin's first reading, up to a second after its start.
+  const status = `http://${origin.host.ip}:7350/status`;
+  await eventually(async () => (await read(status))?.includes('"state"'));
   await eventually(async () => (await read(`${edge}/hls/master.m3u8`))?.startsWith("#EXTM3U"));
 });
