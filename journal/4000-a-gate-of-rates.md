@@ -62,7 +62,9 @@ Each was planted in the core of `201cf345`, and shown to a few old and new tests
 
 ## Redraws
 
-Four whole redraws of `201cf345`, `NUDGE` 1 to 4, turned nothing red. **The goal was ten,** and the other six have not been run.
+Six whole redraws of the core of `201cf345`, `NUDGE` 1 to 6, turned nothing red. **The goal was ten.** None of them was used to choose a rate.
+They ran on a release build, before the early stop was removed but with every seed, and the final rule was then replayed on their figures. The planted faults also ran before that change.
+Four rows that had never missed did so once or twice: `tight_lines`, `when_full_soften`, `twelve_step_downs` and `edge_follows_takeover`, in the first four redraws.
 
 ## What it costs
 
