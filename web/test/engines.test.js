@@ -96,6 +96,8 @@ describe("other engines", { concurrency: 2 }, () => {
       nginx,
     });
     const { watch } = await addSwarm(stage, service);
+    // A player that comes before three segments are listed stays too near the edge to wait for the swarm.
+    await service.at(7);
     const viewer = await watch("Chromium 87");
     await viewer.expectSaving(0.5);
     await viewer.expectPlay(2);
