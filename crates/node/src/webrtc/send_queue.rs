@@ -98,6 +98,7 @@ mod tests {
         let (now, to) = (clock::now(), ([64, 0, 1, 1], 1).into());
         queue.egress.charge(now, Account::anonymous(Class::Signalling), 20_000_000);
         let heartbeat = TrackerMessage::Heartbeat(Heartbeat {
+            line: None,
             file: None,
             epoch: Default::default(),
             is_active: true,

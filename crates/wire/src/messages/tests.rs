@@ -255,6 +255,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
             |(epoch, (is_active, stamp, echo, mac))| {
                 let (durable_frames, has_input) = (stamp >> 20, echo & 1 > 0);
                 TrackerMessage::Heartbeat(Heartbeat {
+                    line: (echo & 1024 > 0).then_some(epoch),
                     epoch,
                     is_active,
                     stamp,
