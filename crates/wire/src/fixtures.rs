@@ -6,6 +6,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::stream::generation::MAX_GENERATION_LEN;
+use crate::stream::signed_fields::term_fields::TERM;
+use crate::stream::term::Term;
 use crate::*;
 
 /// The epoch of the stream.
@@ -59,6 +61,26 @@ pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
         signature: [0; 64],
     };
     Generation::sign(manifest, bytes, &key())
+}
+
+/// The name of the `nth` term after the first of [`EPOCH`].
+pub fn term(nth: u64) -> Epoch {
+    Epoch { count: EPOCH.count + nth, nonce: (nth << 63) | (nth * 0x101 + 20), rendition: 0 }
+}
+
+/// The first `count` generations of the term `id`, which goes on from `tail`. Each has the bytes
+/// that [`generation`] gives its sequence number, at `tail`'s length.
+pub fn term_after(tail: &Generation, id: Epoch, count: u32) -> Vec<Generation> {
+    let (from, parent) = (tail.id().seq + 1, tail.manifest().term().check());
+    let mut follows = tail.manifest().short_hash();
+    let sign = |seq| {
+        let like = generation(tail.id().epoch, seq, tail.manifest().len.into());
+        let mut manifest = like.manifest().clone();
+        manifest.extensions.set(TERM, &Term { id, from, parent, follows });
+        follows = manifest.short_hash();
+        Generation::sign(manifest, like.bytes().to_vec(), &key())
+    };
+    (from..from + count).map(sign).collect()
 }
 
 /// A generation with the most blocks that there can be.

@@ -68,7 +68,7 @@ impl Epoch {
 }
 
 wire_struct! {
-    /// A generation's number. Numbers print at a fixed width, so those of one rendition sort as text too.
+    /// A generation's place in the stream. Two terms may each sign one for it, so see `GenerationNumber`.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
     pub struct GenerationId {
         /// The run of the origin that made it.
@@ -85,9 +85,28 @@ impl GenerationId {
     }
 }
 
+/// As the number that it has in its epoch's first term.
 impl fmt::Display for GenerationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Epoch { count, nonce, rendition } = self.epoch;
+        GenerationNumber { term: self.epoch, seq: self.seq }.fmt(f)
+    }
+}
+
+/// A generation's whole number, which is never issued twice. A term is drawn at random and belongs
+/// to one epoch, so it stands for that too.
+///
+/// Numbers print at a fixed width, so along one rendition's chain of terms they sort as text too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct GenerationNumber {
+    /// The term that signed it, with its rendition. An epoch's first term has the epoch's own name.
+    pub term: Epoch,
+    /// Its sequence number in the epoch.
+    pub seq: u32,
+}
+
+impl fmt::Display for GenerationNumber {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Epoch { count, nonce, rendition } = self.term;
         write!(f, "{count:012}-{nonce:016x}-{:010}", self.seq)?;
         if rendition > 0 { write!(f, "-r{rendition}") } else { Ok(()) }
     }
