@@ -8,6 +8,7 @@ mod budget;
 pub mod head_start;
 pub(crate) mod lease_length;
 mod leases;
+mod leases_out;
 pub(crate) mod object;
 mod parting;
 mod places;
@@ -27,6 +28,7 @@ use std::ops::Range;
 
 pub(crate) use self::lease_length::longest_under;
 pub use self::leases::EdgeStats;
+pub(crate) use self::leases_out::LeasesOut;
 pub use self::object::{ObjectName, max_object_len, span_for};
 pub(crate) use self::parting::{Carried, Moves, Parting};
 pub(crate) use self::places::GRANTORS;

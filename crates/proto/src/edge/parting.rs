@@ -88,7 +88,8 @@ impl Carried {
 #[derive(Clone, Copy)]
 pub(crate) struct Parting {
     pub ties: Ties,
-    /// What all places on the edge came to when it began.
+    /// What all places on the edge came to when it began. If this origin has not been in touch with the other
+    /// since it started, that may be the whole budget, and is taken to be.
     pub(super) all: Rate,
     /// By the origin's own frontend, as far as its moves have been `counted`.
     pub(super) carried: Carried,

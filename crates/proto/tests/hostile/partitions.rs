@@ -91,16 +91,25 @@ fn parted_servers_keep_to_the_edges_budget_wherever_viewers_and_trackers_go() {
     }
 }
 
-/// It keeps no share on its disk, so it cannot tell that from a first start, and takes half.
+/// The standby has taken over with every place, and the first origin comes back among the queue.
 #[test]
-fn an_origin_that_restarts_with_no_tracker_to_remind_it_overspends_by_at_most_half() {
-    let peak = peak_use_when_parted(147, true);
-    assert!(peak <= 1.5, "{peak}");
+fn an_origin_that_restarts_while_parted_lets_nobody_new_in_until_it_hears_the_other() {
+    let mut swarm = full_edge(0, true);
+    let (holders, since) = (playing(&swarm), swarm.now);
+    let queue = swarm.audience.iter().copied().filter(|it| !holders.contains(it));
+    let side = BTreeSet::from_iter(queue.chain([ORIGIN]));
+    part(&mut swarm, &side, Cut::BothWays);
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(secs(15));
+    restart(&mut swarm, ORIGIN);
+    swarm.run(secs(60));
+    assert_eq!(playing(&swarm), holders);
+    assert!(swarm.edge_peak(since) <= EDGE_BUDGET);
 }
 
 #[test]
 fn parted_servers_keep_to_the_edges_budget_though_an_origin_restarts_meanwhile() {
-    for seed in (0..9).chain([12, 13, 18, 19, 26]) {
+    for seed in (0..9).chain([12, 13, 18, 19, 26, 147]) {
         let peak = peak_use_when_parted(seed, true);
         assert!((0.6..=1.0).contains(&peak), "seed {seed}: {peak}");
     }

@@ -6,8 +6,8 @@ use crate::failover::{active, pair_with};
 use crate::places::longest_still;
 use crate::rig::*;
 use crate::trackers::{
-    EDGE_BUDGET, TRACKER_CAP, cut, full_edge, good_key, join_the_edge, name_trackers, secs,
-    servers, tracker,
+    EDGE_BUDGET, TRACKER_CAP, full_edge, good_key, join_the_edge, name_trackers, playing, secs,
+    servers,
 };
 
 /// A pair, two trackers, and four viewers on an edge that has room for fifteen. The origins' own ports serve nobody.
@@ -69,39 +69,72 @@ fn viewers_do_not_wait_for_what_they_gave_up_in_an_outage_of_the_edge() {
     assert!(waits.iter().all(|&it| it < secs(2)), "known issue: {waits:?} beyond the outages");
 }
 
-/// The origin of a full edge restarts, and hears only the tracker that is returned, which has no leases.
-fn restarted_beside_a_spare_tracker(keeps_disk: bool) -> (Swarm, std::net::SocketAddr) {
+/// What an origin finds when it restarts.
+#[derive(Clone, Copy, PartialEq)]
+enum Disk {
+    Kept,
+    Empty,
+    /// It leads the last run's leases on, and says that there are none. No real disk does.
+    Forged,
+}
+
+/// The origin of a full edge restarts. It hears only a tracker that has restarted too, and those who were waiting.
+/// Returns the most of the budget that the edge then sends in ten seconds, and how many of those play after 15 and 45 s.
+fn restart_beside_an_unheard_tracker(disk: Disk, is_in_link: bool) -> (f64, [usize; 2]) {
     let mut swarm = full_edge(2, false);
-    let [full, spare] = swarm.trackers[..] else { unreachable!() };
-    let viewers = swarm.audience.clone();
-    cut(&mut swarm, move |from, to| {
-        (from, to) == (full, ORIGIN) || (viewers.contains(&from) && to != full)
-    });
-    swarm.start_origin(ORIGIN, keeps_disk.then(|| swarm.newest().id().epoch), WALL_CLOCK + 30);
-    name_trackers(&mut swarm, ORIGIN);
+    swarm.run(secs(40));
+    let ([full, spare], holders) = ([0, 1].map(|it| swarm.trackers[it]), playing(&swarm));
+    let (last, mut clock) = (swarm.newest().id().epoch, swarm.origin().0.role.run_clock());
+    if disk == Disk::Forged {
+        let mut json = serde_json::to_value(clock).unwrap();
+        json["leases"]["until_us"] = 0.into();
+        clock = serde_json::from_value(json).unwrap();
+    }
+    for viewer in swarm.audience.extract_if(.., |it| !holders.contains(it)) {
+        swarm.hosts.remove(&viewer);
+    }
+    let side = [&holders[..], &[full]].concat();
+    swarm.meddler = Some(Box::new(move |it| {
+        let is_lost = side.contains(&it.from) != side.contains(&it.to) && !it.bytes.is_empty();
+        Vec::from_iter((!is_lost).then_some(it))
+    }));
+    let since = swarm.now;
+    let wall_clock = WALL_CLOCK + since.as_micros() as u64 / 1_000_000;
+    swarm.start_origin(ORIGIN, (disk != Disk::Empty).then_some(last), wall_clock);
+    if disk != Disk::Empty {
+        swarm.origin().0.role.follow_run(clock);
+    }
+    if is_in_link {
+        name_trackers(&mut swarm, ORIGIN);
+    }
     swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
     swarm.run_tracker(spare, TRACKER_CAP, good_key());
-    swarm.run(secs(6));
-    (swarm, spare)
+    swarm.trackers = vec![spare];
+    for nth in 0..10 {
+        let viewer = swarm.join_at(address(200 + nth, 1, 5000), ORIGIN);
+        swarm.viewer(viewer).set_uses_peers(false);
+    }
+    let let_in = [15, 30].map(|seconds| {
+        swarm.run(secs(seconds));
+        playing(&swarm).iter().filter(|it| !holders.contains(it)).count()
+    });
+    (swarm.edge_peak(since).ratio(EDGE_BUDGET), let_in)
 }
 
 #[test]
 fn an_origin_that_restarts_with_its_only_tracker_in_reach_does_not_grant_anothers_leases_again() {
-    let (mut swarm, spare) = restarted_beside_a_spare_tracker(true);
-    let share = tracker(&swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
-    assert!(share < 0.25, "it has {share} of a budget that is in use");
-    swarm.run(secs(30));
-    assert!(tracker(&swarm, spare).edge_share(swarm.now) >= EDGE_BUDGET.scaled(0.45));
+    for is_in_link in [true, false] {
+        let (peak, [early, late]) = restart_beside_an_unheard_tracker(Disk::Kept, is_in_link);
+        assert!(peak <= 1.0 && early <= 1 && late >= 4, "{peak}, with {early} and {late}");
+    }
 }
 
 #[test]
-fn with_an_empty_disk_it_keeps_to_the_budget_and_the_old_leases_draw_nothing() {
-    let (mut swarm, spare) = restarted_beside_a_spare_tracker(false);
-    let share = tracker(&swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
-    assert!(share <= 1.0, "{share}");
-    swarm.run(secs(10));
-    let played = crate::trackers::playing(&swarm);
-    assert!(played.is_empty(), "{played:?} still draw on leases of the run before");
+fn with_an_empty_disk_it_keeps_to_the_budget_since_the_old_leases_draw_nothing() {
+    let (peak, [early, _]) = restart_beside_an_unheard_tracker(Disk::Empty, true);
+    assert!(peak <= 1.0 && early >= 4, "{peak}, with {early}");
+    let (control, _) = restart_beside_an_unheard_tracker(Disk::Forged, true);
+    assert!(control > 1.0, "old leases and new together came to only {control}");
 }
 
 #[test]

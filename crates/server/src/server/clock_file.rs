@@ -41,6 +41,7 @@ impl MachineClock {
 pub struct ClockFile {
     path: PathBuf,
     saved: Option<RunClock>,
+    writer: Option<thread::JoinHandle<()>>,
 }
 
 impl ClockFile {
@@ -50,15 +51,25 @@ impl ClockFile {
         if let Some(earlier) = fs::read_to_string(&path).ok().and_then(|it| parse(&it)) {
             origin.follow_run(earlier);
         }
-        Self { path, saved: None }
+        Self { path, saved: None, writer: None }
     }
 
-    /// Saves the clock of any new run, on a thread, since a disk can stall.
+    /// Saves any change, on a thread, since a disk can stall.
     pub(super) fn update(&mut self, origin: &Origin) {
         let run = origin.run_clock();
-        if origin.objects().oldest(0).is_some() && self.saved.replace(run) != Some(run) {
+        if origin.objects().oldest(0).is_some()
+            && self.writer.as_ref().is_none_or(thread::JoinHandle::is_finished)
+            && self.saved.replace(run) != Some(run)
+        {
             let path = self.path.clone();
-            thread::spawn(move || fs::write(path, text_of(&MachineClock::read(), run)));
+            self.writer = Some(thread::spawn(move || {
+                let new = path.with_extension("new");
+                let text = text_of(&MachineClock::read(), run);
+                // One that is out of date would lead on leases that it does not count.
+                if fs::write(&new, text).and_then(|()| fs::rename(&new, &path)).is_err() {
+                    _ = fs::remove_file(path);
+                }
+            }));
         }
     }
 }

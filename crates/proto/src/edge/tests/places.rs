@@ -147,6 +147,13 @@ impl Rig {
         self.send(viewer, rendition, self.request(viewer, Some(Purpose::NoPath)))
     }
 
+    /// It has been in touch with the other origin, whose places came to `theirs`, and now loses it.
+    fn part(&mut self, theirs: Rate) {
+        for is_heard in [true, false] {
+            self.server.follow_partner(self.now, is_heard, theirs);
+        }
+    }
+
     fn restart(&mut self) {
         (self.server, self.epoch, self.seq) = (server(self.now, self.server.budget), NEXT_EPOCH, 0);
         self.objects = ObjectMaker::new(&key(), MAX_DELAY);
@@ -310,9 +317,9 @@ fn served_after_a_parting(moved: Range<u16>) -> [usize; 2] {
     };
     let (mut first, mut standby) = (before(), before());
     let places = first.server.places_on_edge();
-    first.server.follow_partner(first.now, false, Rate::ZERO);
+    first.part(Rate::ZERO);
     standby.restart();
-    standby.server.follow_partner(standby.now, false, places);
+    standby.part(places);
     [first.run(120, [moved.end..5, QUEUE]).len(), standby.run(120, [moved, 200..230]).len()]
 }
 
@@ -335,7 +342,7 @@ fn a_standby_that_takes_over_a_full_edge_fills_the_places_that_fall_free_whateve
         let places = rig.server.places_on_edge();
         rig.restart();
         rig.server.set_wall_clock(at(0), standbys_clock);
-        rig.server.follow_partner(rig.now, false, places);
+        rig.part(places);
         assert!(rig.run(5, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
         assert!(rig.run(90, [QUEUE]).len() >= INSIDE.len() - 1);
     }
@@ -346,10 +353,19 @@ fn a_standby_that_takes_over_a_full_edge_fills_the_places_that_fall_free_whateve
 #[should_panic = "known issue"]
 fn an_origin_whose_partner_is_dead_uses_the_whole_of_its_edge() {
     let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
-    rig.server.follow_partner(rig.now, false, Rate::ZERO);
+    rig.part(Rate::ZERO);
     let served = rig.run(600, [INSIDE]).len();
     assert!(served >= INSIDE.len() / 2, "{served}");
     assert_eq!(served, INSIDE.len(), "known issue: half of the budget lies idle");
+}
+
+#[test]
+fn an_origin_that_has_never_heard_its_partner_has_half_of_any_rise_in_the_budget() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.server.follow_partner(rig.now, false, Rate::ZERO);
+    assert!(rig.run(10, [INSIDE]).is_empty());
+    rig.server.budget = Some(BUDGET.scaled(3.0));
+    assert!(rig.run(10, [INSIDE, QUEUE]).into_iter().eq(INSIDE));
 }
 
 #[test]
@@ -686,7 +702,7 @@ fn parted_origins_keep_to_the_budget_though_viewers_move_between_them() {
             rig.restart();
             rig.epoch.nonce |= 1 << 63;
         }
-        rig.server.follow_partner(rig.now, false, Rate::ZERO);
+        rig.part(Rate::ZERO);
         rig
     });
     assert!(one.run(6, [INSIDE]).len() + other.run(6, [QUEUE]).len() <= INSIDE.len());

@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HOLD_TIME, HttpSources, Lookup, Response};
-use swarmcast_proto::{Event, Instant};
+use swarmcast_proto::edge::{
+    FETCH_TIMEOUT, Fetch, HOLD_TIME, HttpSources, Lookup, Response, Server,
+};
+use swarmcast_proto::{Event, Instant, Params, Rate, TimeDelta};
 
 use super::{Datagram, LATENCY, ORIGIN, Program, STANDBY, Swarm};
 
@@ -30,13 +32,28 @@ impl Swarm {
         viewer
     }
 
+    /// The most that the edge has sent in any ten seconds `since` then, with what HTTP adds.
+    pub fn edge_peak(&self, since: Instant) -> Rate {
+        let (window, log) = (TimeDelta::secs(10), &self.edge_log);
+        let sent_from = |first: usize| -> usize {
+            log[first..].iter().take_while(|it| it.0 - log[first].0 < window).map(|it| it.1).sum()
+        };
+        let most = (log.partition_point(|it| it.0 < since)..log.len()).map(sent_from).max();
+        Rate::of(most.unwrap_or(0) as u64, window).scaled(Params::DEFAULT.edge.overhead)
+    }
+
     pub(super) fn serve_fetches(&mut self) {
         for request in std::mem::take(&mut self.fetches) {
             let Request { began, viewer, ref fetch } = request;
             let timed_out = || (self.now - began >= FETCH_TIMEOUT).then(Response::default);
             match timed_out().or_else(|| self.response_to(&request)) {
                 Some(_) if !self.hosts.contains_key(&viewer) => {}
-                Some(response) => self.viewer(viewer).on_fetched(fetch.id, response),
+                Some(response) => {
+                    if fetch.server == Server::Edge {
+                        self.edge_log.push((self.now, response.body.len()));
+                    }
+                    self.viewer(viewer).on_fetched(fetch.id, response);
+                }
                 None => self.fetches.push(request),
             }
         }
