@@ -211,10 +211,7 @@ impl Args {
         let streams = streams.filter(|it| it["name"] == name);
         let new_ids = all["added_meanwhile"].as_array().cloned().unwrap_or_default();
         if let Some(new) = streams.clone().find(|it| new_ids.contains(&it["id"])) {
-            bail!(
-                "while this waited, the name {name} passed to another stream; if you mean that one, give its id, {}",
-                text(&new["id"])
-            );
+            bail!(crate::serve::learned_meanwhile(name, &text(&new["id"])));
         }
         let ids = Vec::from_iter(streams.map(|it| text(&it["id"])));
         Ok((if ids.is_empty() { vec![name.into()] } else { ids }, all["on_standby"] == false))

@@ -185,7 +185,8 @@ impl Api {
                 ));
             }
         };
-        let target = |name| Target::new(name, &self.on_arrival());
+        let came_early = self.pair.as_ref().is_some_and(|it| !it.has_caught_up());
+        let target = |name| Target::new(name, &self.on_arrival()).came_early(came_early);
         match (&request.method[..], &path[..]) {
             ("DELETE", _) | ("POST", ["streams", _, "end"])
                 if !matches!(body.trim_ascii(), b"" | b"{}") =>

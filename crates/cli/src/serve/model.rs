@@ -293,6 +293,21 @@ fn a_restored_list_gives_a_new_match_neither_an_old_ones_id_nor_its_folder() {
 }
 
 #[test]
+fn a_request_that_comes_before_a_returning_server_has_caught_up_is_told_to_come_again() {
+    let servers = Servers::new();
+    servers.kill(0);
+    add(&servers.get(1).unwrap().1, "cup").unwrap();
+    servers.start(0);
+    let (pair, store) = servers.get(0).unwrap();
+    let arrive = || Target::new("cup", &store.read()).came_early(!pair.has_caught_up());
+    let end = |target| store.change(|it| advance(it, &target, Stage::Over)).unwrap();
+    let early = arrive();
+    assert!(pair.replicate());
+    assert_eq!(end(early).unwrap_err().status, 503);
+    assert!(end(arrive()).is_ok());
+}
+
+#[test]
 fn a_server_with_no_keys_cannot_carry_on_and_still_joins_the_other() {
     let servers = Servers::new();
     (0..2).for_each(|side| servers.kill(side));

@@ -24,6 +24,8 @@ pub struct Target<'a> {
     /// Every stream that had been called so when the request arrived.
     known: Vec<StreamId>,
     was_listed: bool,
+    /// The server had yet to catch up with the other then, so `known` may lack any stream.
+    came_early: bool,
     /// If it is an id that a restored list may lack, that and the name which it was added under.
     recalled: Option<(StreamId, String)>,
 }
@@ -36,8 +38,13 @@ impl<'a> Target<'a> {
             name,
             known,
             was_listed: !catalogue.listed_as(name).is_empty(),
+            came_early: false,
             recalled: recall_id(name),
         }
+    }
+
+    pub fn came_early(self, came_early: bool) -> Self {
+        Self { came_early, ..self }
     }
 
     /// A drawn id has only the start of a long name. One of release 0.5 has no random ending, so only
@@ -59,12 +66,19 @@ impl<'a> Target<'a> {
         else {
             return Ok(listed);
         };
-        let (name, id) = (self.name, new.in_full());
-        let why = format!(
-            "while this waited, the name {name} passed to another stream; if you mean that one, give its id, {id}"
-        );
-        Err(ApiResponse::error(409, why))
+        if self.came_early {
+            let why = "this came before the server had caught up with the other one; send it again";
+            return Err(ApiResponse::error(503, why));
+        }
+        Err(ApiResponse::error(409, learned_meanwhile(self.name, &new.in_full())))
     }
+}
+
+/// Why a request by `name` is refused. The stream may be new, or only have come from the other server.
+pub fn learned_meanwhile(name: &str, id: &str) -> String {
+    format!(
+        "the server learned of a stream called {name} only while this waited; if you mean that one, give its id, {id}"
+    )
 }
 
 /// Returns the stream and the HTTP status.
