@@ -15,3 +15,6 @@ The next tracker enters rows for them, which follow that member as the real ones
 With 50,000 browsers and no sockets, under 1,600 call a restarted tracker, and its count is within 5% again, twice in a row. It then falls by half when half leave.
 
 **The costs.** A member's announcements and answers grow by 26 bytes. A silent browser that later calls is counted twice. So are a member's followers for 45 s, if it leaves a tracker that lives. A member can show its count once at every tracker.
+
+**Later: a silent browser that calls.** It now says that a panel stands for it already, and no tracker adds it to its count. Taking it off the restored rows was not built: it needs a debt for those who call before any member has, and a time for that to lapse.
+With 6,000 of 20,000 calling a restarted tracker, the count is within 10%, where it is 25,700 without the flag.

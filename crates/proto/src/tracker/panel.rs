@@ -149,7 +149,9 @@ impl Panel {
         if tabs <= self.params.panel_size {
             return true;
         }
-        if let Some(weight) = self.sample.weight(address, self.silent, self.params.silent_rows)
+        // One that another member stands for, here or at another tracker, would count twice.
+        if !header.is_imputed
+            && let Some(weight) = self.sample.weight(address, self.silent, self.params.silent_rows)
             && let Some(key) = self.draw_donor(rendition, rng)
             && let Some(member) = self.members.get_mut(&key)
             && member.followers.len() < MAX_FOLLOWERS
@@ -213,10 +215,11 @@ impl Panel {
         (viewers, (upload_lanes / u64::from(viewers.max(1))) as u16)
     }
 
-    /// How many the silent tab at `address` stands for. `None` if it is left out of the sample.
-    pub fn weight_of(&self, address: SocketAddr) -> Option<u32> {
+    /// How many the silent tab at `address` stands for. `None` if it is left out of the sample,
+    /// or counted without a row of its own.
+    pub fn weight_of(&self, address: SocketAddr, header: &RequestHeader) -> Option<u32> {
         let follower = self.followers.get(&address).map(|it| it.weight);
-        follower.or((self.silent <= self.params.silent_rows).then_some(1))
+        follower.or((!header.is_imputed && self.silent <= self.params.silent_rows).then_some(1))
     }
 
     /// The tab at `address` is still being named, `until` then.

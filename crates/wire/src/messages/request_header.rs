@@ -55,6 +55,8 @@ wire_struct! {
         pub list: ListVersion = 30,
         /// To a passive origin: most of the audience does not call you, so you cannot judge its room.
         pub is_one_of_few: bool = 31,
+        /// A tracker has told it to stop announcing, so some member of a panel stands for it.
+        pub is_imputed: bool = 35,
         /// It takes the whole stream from the edge, and books no lanes. It may still upload.
         pub on_edge: bool = 50,
         /// It is `on_edge`, and would book lanes again if the swarm had room.

@@ -117,7 +117,7 @@ prop_compose! {
         let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
         let (viewing, path) = (Viewing::ALL[usize::from(delay) % 11], DeliveryPath::ALL[usize::from(delay) % 4]);
         let screen = admitted.then_some(ScreenReport { viewing, path, nat: reach.nat, rendition: delay % 8, is_browser: lagging, session: age_s, first_picture: upload_lanes, frozen: missed, picture_age: distance });
-        RequestHeader { list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, screen, on_edge: delay % 2 == 1, wants_lanes: delay % 4 == 1, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
+        RequestHeader { list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, is_imputed: admitted && lagging, screen, on_edge: delay % 2 == 1, wants_lanes: delay % 4 == 1, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }
 

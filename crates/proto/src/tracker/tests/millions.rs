@@ -22,6 +22,7 @@ struct Caller {
     cookie: u64,
     /// How many answers it has had since it was admitted, counting that one.
     answers: u8,
+    is_imputed: bool,
 }
 
 struct Crowd {
@@ -93,6 +94,7 @@ impl Crowd {
             token: caller.number.into(),
             cookie: caller.cookie,
             admitted: caller.answers > 0,
+            is_imputed: caller.is_imputed,
             reach: Reach::ipv4(Nat::Open),
             upload_lanes: Some(UPLOAD_LANES),
             distance: (caller.number % 70) as u8,
@@ -109,6 +111,9 @@ impl Crowd {
         let (mut net, mut wait) = (Notepad::default(), TimeDelta::millis(50));
         self.tracker.handle(self.now, self.address(caller.number), (request, &[]), &mut net);
         for reply in net.payloads {
+            if let TrackerMessage::PeerResponse(answer) = &reply {
+                self.headcounts.extend(answer.headcount.map(|it| (caller.number, it)));
+            }
             match reply {
                 TrackerMessage::Cookie { cookie, .. } => caller.cookie = cookie,
                 TrackerMessage::PeerResponse(answer) => match answer.decision {
@@ -121,7 +126,6 @@ impl Crowd {
                         (caller.answers, wait) = (1, TimeDelta::millis(1_200));
                     }
                     AdmissionDecision::AnnounceAck => {
-                        self.headcounts.extend(answer.headcount.map(|it| (caller.number, it)));
                         (caller.answers, wait) = (caller.answers + 1, answer.retry_after);
                     }
                     _ => wait = answer.retry_after,
@@ -189,7 +193,6 @@ fn a_restarted_tracker_counts_the_silent_browsers_again_though_only_the_panel_ca
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_silent_browser_that_calls_a_restarted_tracker_is_counted_once() {
     let mut crowd = Crowd::new(true, &Params::DEFAULT);
     crowd.run(10, 2, |_| true);
@@ -199,12 +202,12 @@ fn a_silent_browser_that_calls_a_restarted_tracker_is_counted_once() {
     crowd.assert_counts(20_000, 0.1);
     for number in 1..=6_000 {
         let due = crowd.now + TimeDelta::millis(number.into());
-        crowd.due.push(Reverse((due, Caller { number, answers: 1, ..Caller::default() })));
+        let caller = Caller { number, answers: 1, is_imputed: true, ..Caller::default() };
+        crowd.due.push(Reverse((due, caller)));
     }
     crowd.run(20, 0, |_| true);
     let counted = crowd.tracker.audience(0, Rate::ZERO).watching;
-    assert!((18_000..33_000).contains(&counted), "{counted}");
-    assert!(counted < 22_000, "known issue: it counts {counted} of 20,000");
+    assert!((18_000..22_000).contains(&counted), "it counts {counted} of 20,000");
 }
 
 #[test]

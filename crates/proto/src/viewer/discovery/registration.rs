@@ -116,6 +116,8 @@ pub(in crate::viewer) struct Registration {
     /// It asks again as soon as a socket opens.
     awaits_socket: bool,
     has_stopped_announcing: bool,
+    /// See [`RequestHeader::is_imputed`].
+    is_imputed: bool,
     /// It was invited by the origin as it stopped, and announces again once it is that one's child.
     resumes_as_child: bool,
     /// Until then the last tracker to name parents is taken to be overloaded.
@@ -140,6 +142,7 @@ impl Registration {
             repeats: 0,
             awaits_socket: false,
             has_stopped_announcing: false,
+            is_imputed: false,
             resumes_as_child: false,
             overload_ends: now,
             qoe: QoeStats::new(now),
@@ -150,6 +153,7 @@ impl Registration {
     pub fn inherit(&mut self, other: &Self) {
         (self.admitted_as, self.overload_ends) = (other.admitted_as, other.overload_ends);
         self.has_stopped_announcing = other.has_stopped_announcing;
+        self.is_imputed = other.is_imputed;
         for other in other.entries.iter().filter(|it| it.next_announce == Instant::NEVER) {
             let ours = self.entries.iter_mut().filter(|it| it.server == other.server);
             ours.for_each(Entry::stop_announcing);
@@ -423,6 +427,7 @@ impl Registration {
             cookie: server.cookie,
             token: self.token(server),
             is_one_of_few: is_passive && header.admitted && !trackers.is_called(index),
+            is_imputed: self.is_imputed && header.admitted,
             ipv6_address: server.ipv6_proof(),
             fed_by_origin: if is_passive { self.is_child_of_passive } else { header.fed_by_origin },
             screen: trackers.screen.filter(|_| index == trackers.current()),
@@ -446,6 +451,9 @@ impl Registration {
             self.qoe.end_wait(now);
         } else if trackers.is_tracker(from) {
             self.qoe.wait_was_told(self.asked);
+        }
+        if trackers.is_tracker(from) && (answer.decision != Admitted || !join.is_admitted()) {
+            self.is_imputed = answer.decision == LastAnnounceAck;
         }
         let entry = self.entry(trackers, index);
         match answer.decision {

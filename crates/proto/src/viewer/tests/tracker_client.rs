@@ -1,6 +1,6 @@
 use crate::fixtures::{Notepad, address, at, key};
 use crate::tuning::TICK;
-use crate::wire::{AdmissionDecision, PeerResponse, TrackerMessage};
+use crate::wire::{AdmissionDecision, PeerResponse, RequestHeader, TrackerMessage};
 use crate::*;
 
 const ORIGIN: u16 = 1;
@@ -28,6 +28,10 @@ fn viewer() -> Viewer {
 
 /// Waits for the viewer to ask a tracker, and returns the token that it uses.
 fn next_ask(viewer: &mut Viewer, now: &mut Instant) -> u64 {
+    next_header(viewer, now).token
+}
+
+fn next_header(viewer: &mut Viewer, now: &mut Instant) -> RequestHeader {
     loop {
         let mut net = Notepad::default();
         *now += TICK;
@@ -35,7 +39,7 @@ fn next_ask(viewer: &mut Viewer, now: &mut Instant) -> u64 {
         if let Some(TrackerMessage::PeerRequest(header, _)) =
             net.payloads.iter().find(|it| matches!(it, TrackerMessage::PeerRequest(..)))
         {
-            return header.token;
+            return *header;
         }
     }
 }
@@ -87,4 +91,16 @@ fn a_verdict_that_was_overtaken_by_an_order_to_leave_changes_nothing() {
     );
     now += TimeDelta::secs(4);
     assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Shed), None);
+}
+
+#[test]
+fn a_viewer_says_that_it_is_counted_by_a_panel_until_it_is_told_to_announce_again() {
+    let (mut viewer, mut now) = (viewer(), at(0));
+    let said = [AdmissionDecision::LastAnnounceAck, AdmissionDecision::AnnounceAck].map(|ack| {
+        let token = next_ask(&mut viewer, &mut now);
+        tell(&mut viewer, now, token, AdmissionDecision::Admitted);
+        tell(&mut viewer, now, token, ack);
+        next_header(&mut viewer, &mut now).is_imputed
+    });
+    assert_eq!(said, [true, false]);
 }
