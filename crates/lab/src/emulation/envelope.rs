@@ -27,8 +27,8 @@ impl Route {
     /// The host's own socket if it is on this machine, and otherwise the tunnel.
     pub fn next_hop(&self, host: HostId) -> SocketAddr {
         match &self.cluster {
-            Some(ClusterConfig { header, inlet, .. })
-                if host.machine(header.machines) != header.machine =>
+            Some(ClusterConfig { header, placement, inlet })
+                if placement.machine_of(host) != header.machine =>
             {
                 *inlet
             }

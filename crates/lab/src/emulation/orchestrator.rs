@@ -17,7 +17,9 @@ use super::process_group::ProcessGroup;
 use super::record::{Incarnation, Record};
 use super::server_folder::ServerFolder;
 use super::{Options, RunError};
-use crate::network::{Action, Change, HostId, HostKind, Outages, TrafficCounters, World};
+use crate::network::{
+    Action, Change, HostId, HostKind, Outages, Placement, TrafficCounters, World,
+};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::process::find_program;
 use crate::scenario::{MachineFault, MachineFaultKind, MachineFaults};
@@ -45,6 +47,7 @@ pub struct Orchestrator<'w> {
     part: Option<Part>,
     /// This machine's place, and how many there are.
     place: (u32, u32),
+    placement: Placement,
     began: Instant,
     interrupted: Arc<AtomicBool>,
     /// Keeps other runs on this machine from choosing the same port.
@@ -101,8 +104,11 @@ impl<'w> Orchestrator<'w> {
         let port = reservation.local_addr().map_err(RunError::Setup)?.port();
         let (seed, is_interrupted) = (world.scenario.seed, || interrupted.load(Ordering::Relaxed));
         let program = find_program(options.program.as_deref()).map_err(RunError::Program)?;
-        let join =
-            |share| Part::join(share, RecordHeader::digest(text, seed), port, is_interrupted);
+        let place = share.map_or((0, 1), |share| (share.host, share.hosts.count()));
+        let placement = Placement::new(world, place.1);
+        let join = |share| {
+            Part::join(share, placement, RecordHeader::digest(text, seed), port, is_interrupted)
+        };
         let part = share.map(join).transpose()?;
         let zero = part.as_ref().map_or_else(|| clock::now() + HEAD_START, |part| part.zero);
         let setup = WorkerSetup {
@@ -123,7 +129,8 @@ impl<'w> Orchestrator<'w> {
             hosts: hosts_after(world, part.as_ref().map(Part::recorded)),
             record: Record::default(),
             part,
-            place: share.map_or((0, 1), |share| (share.host, share.hosts.count())),
+            place,
+            placement,
             began: clock.now(),
             interrupted,
             _reservation: reservation,
@@ -232,7 +239,7 @@ impl<'w> Orchestrator<'w> {
     }
 
     fn act(&mut self, Action { at, host, change }: Action) -> Result<(), RunError> {
-        if host.machine(self.place.1) != self.place.0 {
+        if self.placement.machine_of(host) != self.place.0 {
             return Ok(());
         }
         let now = self.clock.now().min(self.world.scenario.end());

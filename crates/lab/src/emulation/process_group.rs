@@ -49,9 +49,8 @@ struct Account {
 impl ProcessGroup {
     pub fn new(world: &World, setup: WorkerSetup, viewers_per_process: NonZeroUsize) -> Self {
         let (post, inbox) = mpsc::channel();
-        let machines = setup.cluster.as_ref().map_or(1, |it| it.header.machines);
-        // The first of several has no viewers.
-        let machines = (machines as usize - 1).max(1);
+        let machines =
+            setup.cluster.as_ref().map_or(1, |it| it.placement.viewers_machines()) as usize;
         let packs_each = world.viewers().len().div_ceil(viewers_per_process.get() * machines);
         let first_viewer = 1 + world.trackers().len() as u32;
         Self {

@@ -21,14 +21,6 @@ impl HostId {
     pub fn index(self) -> usize {
         self.0 as usize
     }
-
-    /// Which of so many real machines plays it. The origin has the first to itself, if there is
-    /// another, and the rest are assigned round-robin.
-    #[inline]
-    pub fn machine(self, machines: u32) -> u32 {
-        let others = self.0.checked_sub(1).and_then(|nth| nth.checked_rem(machines - 1));
-        others.map_or(0, |other| 1 + other)
-    }
 }
 
 /// What runs on a host.

@@ -8,7 +8,7 @@ use std::iter::repeat_n;
 
 use swarmcast_proto::Instant;
 
-use super::{Action, Change, HostId, Timeline, TrafficCounters, World};
+use super::{Action, Change, HostId, Placement, Timeline, TrafficCounters, World};
 use crate::scenario::{Disk, MachineFaultKind, MachineFaults};
 
 /// A [`Timeline`] whose actions are held back from machines that have a fault.
@@ -17,6 +17,7 @@ pub struct Outages<'w> {
     world: &'w World,
     timeline: Timeline<'w>,
     faults: MachineFaults,
+    placement: Placement,
     /// When some machine's fault begins or ends, latest first.
     turns: Vec<(Instant, u32)>,
     /// For each host: as the timeline would have it, and as it is. Empty if there are no faults.
@@ -96,7 +97,8 @@ impl<'w> Outages<'w> {
         turns.sort_unstable_by(|one, other| other.cmp(one));
         let hosts = if turns.is_empty() { 0 } else { world.hosts().len() };
         let states = vec![(State::UNSTARTED, State::UNSTARTED); hosts];
-        Self { world, timeline: Timeline::new(world), faults, turns, states, ready: [].into() }
+        let (placement, timeline) = (Placement::new(world, faults.machines), Timeline::new(world));
+        Self { world, timeline, faults, placement, turns, states, ready: [].into() }
     }
 
     /// When [`Self::pop`] may next have something.
@@ -115,8 +117,8 @@ impl<'w> Outages<'w> {
                 self.settle(action.at, action.host);
             } else {
                 let (at, machine) = self.turns.pop_if(|(at, _)| *at < until)?;
-                let machines = self.faults.machines;
-                for host in self.world.hosts().filter(|host| host.machine(machines) == machine) {
+                let placement = self.placement;
+                for host in self.world.hosts().filter(|&it| placement.machine_of(it) == machine) {
                     self.settle(at, host);
                 }
             }
@@ -131,7 +133,7 @@ impl<'w> Outages<'w> {
     /// Brings a host as near to the timeline's idea of it as its machine allows.
     fn settle(&mut self, at: Instant, host: HostId) {
         let suffers = |kind| {
-            let mut faults = self.faults.of(host.machine(self.faults.machines));
+            let mut faults = self.faults.of(self.placement.machine_of(host));
             faults.any(|fault| fault.kind == kind && fault.during.contains(&at))
         };
         let death =

@@ -30,7 +30,7 @@ use crate::scenario::{Fault, FaultKind, Pick, Scenario};
 #[group(conflicts_with_all = ["report", "html", "series", "svg", "disk", "keep"])]
 #[command(next_help_heading = "On many machines (see docs/contributor/many-machines.md)")]
 pub struct Share {
-    /// A file with one ADDRESS:PORT for each machine. The first runs only the origin
+    /// A file with one ADDRESS:PORT for each machine. The first run only servers
     #[arg(long, value_name = "FILE", value_parser = MachineList::read, required = false)]
     pub hosts: MachineList,
     /// This machine's place in that list, from 0

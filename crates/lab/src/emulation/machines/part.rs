@@ -10,6 +10,7 @@ use super::{RecordFile, RecordHeader, Share};
 use crate::emulation::RunError;
 use crate::emulation::lab_clock::LabClock;
 use crate::emulation::record::{Incarnation, Record};
+use crate::network::Placement;
 
 /// A loss of power takes no more of the record than this.
 const SYNC_EVERY: TimeDelta = TimeDelta::secs(1);
@@ -18,6 +19,7 @@ const SYNC_EVERY: TimeDelta = TimeDelta::secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterConfig {
     pub header: RecordHeader,
+    pub placement: Placement,
     /// Where to send envelopes for other machines.
     pub inlet: std::net::SocketAddr,
 }
@@ -37,6 +39,7 @@ impl Part {
     /// Returns shortly before the run begins. This machine's hosts will listen on `port`.
     pub fn join(
         share: &Share,
+        placement: Placement,
         scenario: u64,
         port: u16,
         is_interrupted: impl Fn() -> bool,
@@ -50,11 +53,11 @@ impl Part {
         let clock_sync =
             meet(&mut outer, share, &header, is_interrupted).map_err(RunError::Setup)?;
         let clock = LabClock::starting_at(clock_sync.zero);
-        let tunnel =
-            InterHostTunnel::open(outer, share, &header, clock, port).map_err(RunError::Setup)?;
+        let tunnel = InterHostTunnel::open(outer, share, placement, &header, clock, port)
+            .map_err(RunError::Setup)?;
         Ok(Self {
             zero: clock_sync.zero,
-            cluster: ClusterConfig { header, inlet: tunnel.inlet },
+            cluster: ClusterConfig { header, placement, inlet: tunnel.inlet },
             clock_error: clock_sync.error,
             tunnel,
             file,

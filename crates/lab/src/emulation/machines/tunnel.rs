@@ -18,6 +18,7 @@ use super::rendezvous::ControlMessage;
 use super::{MachineList, RecordHeader, Share};
 use crate::emulation::envelope::{self, real_address};
 use crate::emulation::lab_clock::LabClock;
+use crate::network::Placement;
 
 /// What fits an MTU of 1,500.
 const LONGEST_DATAGRAM: usize = 1_472;
@@ -41,6 +42,7 @@ pub struct InterHostTunnel {
 
 struct Shared {
     machine_list: MachineList,
+    placement: Placement,
     tag: u64,
     clock: LabClock,
     sent: AtomicU64,
@@ -53,6 +55,7 @@ impl InterHostTunnel {
     pub fn open(
         outer: Udp,
         share: &Share,
+        placement: Placement,
         header: &RecordHeader,
         clock: LabClock,
         port: u16,
@@ -62,7 +65,8 @@ impl InterHostTunnel {
         let sender = Udp::bind((outer.local_addr()?.ip(), 0).into())?;
         let (sent, received, is_closed) = Default::default();
         let (machine_list, tag, bundles) = (share.hosts.clone(), header.tag(), share.bundle);
-        let shared = Arc::new(Shared { machine_list, tag, clock, sent, received, is_closed });
+        let shared =
+            Arc::new(Shared { machine_list, placement, tag, clock, sent, received, is_closed });
         let (outward, inward) = (Arc::clone(&shared), Arc::clone(&shared));
         Ok(Self {
             inlet: inlet.local_addr()?,
@@ -102,7 +106,7 @@ impl Shared {
         while !self.is_closed.load(Relaxed) {
             read_dry(&mut inlet, |envelope| {
                 let Some((flight, _)) = envelope::unwrap(envelope) else { return };
-                let bundle = &mut waiting[flight.to.machine(self.machine_list.count()) as usize];
+                let bundle = &mut waiting[self.placement.machine_of(flight.to) as usize];
                 if !bundles || !bundle.has_room_for(envelope) {
                     bundle.send(&mut sender);
                 }
