@@ -11,6 +11,7 @@ mod certificates;
 mod check;
 mod consent;
 mod containers;
+mod cuts;
 mod deployment;
 #[cfg(target_os = "linux")]
 mod disk_space;

@@ -81,7 +81,13 @@ fn an_exported_file_runs_on_through_a_new_encoder_and_ends_where_its_settings_ch
     let alike = [5_000, 0, 3_600_000].map(|first_ms| Encoder { first_ms, ..ENCODER }.parts());
     let silent = Encoder { has_sound: false, ..ENCODER }.parts();
     let files = export(&[alike.concat(), silent.clone()].concat());
-    assert!(files[0].starts_with(&remux(Format::Mp4, &ENCODER.parts(), &[])));
+    // A chunk keeps its number, which goes by its encoder's timestamps.
+    let mut from_zero = ENCODER.parts();
+    for (part, later) in from_zero.iter_mut().zip(&alike[0]) {
+        let at = part.bytes.windows(4).position(|it| it == b"mfhd").unwrap() + 8;
+        part.bytes[at..at + 4].copy_from_slice(&later.bytes[at..at + 4]);
+    }
+    assert!(files[0].starts_with(&remux(Format::Mp4, &from_zero, &[])));
     for (kind, count) in [(Kind::Video, 300), (Kind::Audio, 3 * 188)] {
         let track = samples(&files[0], kind);
         assert_eq!(track.len(), count);

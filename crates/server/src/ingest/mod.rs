@@ -44,8 +44,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use swarmcast_media::{
-    Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, NoveltyReader, Part,
-    TsHandling,
+    Damage, FrameSizeReader, InputHealth, InputWarning, KeyframeReader, LoggedSound, NoveltyReader,
+    Part, TsHandling,
 };
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
@@ -381,6 +381,7 @@ impl IngestBuilder {
             is_datagrams: false,
             failed_starts: 0,
             subtitles: self.ingest.subtitles.clone(),
+            logged_sound: self.ingest.logged_sound.clone(),
             file_start: self.ingest.file_start.clone(),
             joint: None,
             call_reserve: None,
@@ -416,6 +417,7 @@ pub struct Ingest {
     /// Of the first input that is a file.
     file_len: Option<u64>,
     subtitles: Subtitles,
+    logged_sound: LoggedSound,
     has_new_source: bool,
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
@@ -452,6 +454,7 @@ impl Ingest {
             file_start: FileStart::default(),
             file_len: None,
             subtitles: Subtitles::default(),
+            logged_sound: LoggedSound::default(),
             has_new_source: false,
             too_old: None,
             relief: Relief::default(),
@@ -470,6 +473,11 @@ impl Ingest {
             source_keyframes,
             waker,
         })
+    }
+
+    /// Takes the bytes of the log's next generation, so that the inputs are packaged as that was.
+    pub fn note_logged(&self, generation: &[u8]) {
+        self.logged_sound.note(generation);
     }
 
     /// No input will be dated before this.

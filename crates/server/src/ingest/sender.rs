@@ -7,7 +7,8 @@ use std::{iter, thread};
 
 use swarmcast_media::ts::Restamper;
 use swarmcast_media::{
-    Container, Damage, InputError, InputReader, Part, PictureTime, TimedEvent, TsHandling,
+    Container, Damage, InputError, InputReader, LoggedSound, Part, PictureTime, TimedEvent,
+    TsHandling,
 };
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
@@ -81,6 +82,7 @@ pub struct IngestSender {
     /// How often ffmpeg has failed since the last part was sent.
     pub failed_starts: u8,
     pub subtitles: Subtitles,
+    pub logged_sound: LoggedSound,
     pub tap: Option<InputTap>,
     /// The operator has asked that MPEG-TS be packaged whenever it can be.
     pub repackages: bool,
@@ -336,6 +338,7 @@ impl IngestSender {
         let live_from = self.joint.map_or(Instant::LONG_AGO, |it| it.live_from(self.max_feed_lag));
         let (mut reader, earlier) = (InputReader::new(ts), self.damage);
         reader.keep_sound_in_step();
+        reader.follow_log(self.logged_sound.clone());
         if !self.ladder.is_empty() {
             reader.expect_ladder();
         }

@@ -1,6 +1,6 @@
 //! One stream's way through a server: from its input to the origin, to the log, and to the gateway.
 
-use swarmcast_media::{Damage, InputWarning, Part, picture_height, ts};
+use swarmcast_media::{Damage, FeedClock, InputWarning, Part, picture_height, ts};
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
 use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
@@ -33,6 +33,7 @@ pub struct Pipeline {
     /// The operator's word on the first renditions.
     bitrates: Vec<Rate>,
     declared_rates: [Option<DeclaredRate>; MAX_RENDITIONS],
+    feed_clocks: [FeedClock; MAX_RENDITIONS],
     read_bytes: u64,
     arrivals: Arrivals,
     /// Those of null packets, which are kept apart.
@@ -60,6 +61,7 @@ impl Pipeline {
             heights: Heights::default(),
             bitrates,
             declared_rates: Default::default(),
+            feed_clocks: Default::default(),
             read_bytes: 0,
             padding: Arrivals::default(),
             arrivals: Arrivals::default(),
@@ -160,8 +162,8 @@ impl Pipeline {
                 return self.arrivals.note(clock::now());
             }
         }
-        let Part { rendition, came, ref bytes, keyframe, frames, .. } = *part;
-        origin.ingest_frames(clock::now(), rendition, came, bytes, keyframe, frames);
+        self.feed_clocks[usize::from(part.rendition)].feed(origin, clock::now(), part);
+        let bytes = &part.bytes;
         self.read_bytes += bytes.len() as u64;
         let arrivals = if ts::is_padding(bytes) { &mut self.padding } else { &mut self.arrivals };
         arrivals.note(clock::now());
@@ -186,6 +188,9 @@ impl Pipeline {
     /// Hands what `origin` has signed to the log, and tells it what is durable.
     pub(super) fn record(&mut self, origin: &mut Origin) -> Result<(), LogError> {
         self.recorder.exchange(origin, |progress| {
+            if let (Progress::Cut(generation), Some(ingest)) = (&progress, &self.ingest) {
+                ingest.note_logged(generation.bytes());
+            }
             if let (Progress::Durable(generation), Some(hls)) = (progress, &mut self.hls) {
                 hls.push(generation);
             }

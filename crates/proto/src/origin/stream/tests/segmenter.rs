@@ -1,8 +1,10 @@
-use crate::fixtures::at;
+use proptest::prelude::*;
+
+use crate::fixtures::{at, full_generation, key};
 use crate::origin::stream::segmenter::{Segment, Segmenter};
 use crate::stream::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
 use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
-use crate::{Instant, Rate};
+use crate::{Generation, Instant, Manifest, Rate, TimeDelta};
 
 fn finish(mut segmenter: Segmenter) -> Vec<Segment> {
     segmenter.close();
@@ -101,4 +103,76 @@ fn a_backlog_does_not_make_the_stream_seem_faster() {
         segmenter.push(now, came, &[0; 10_000], frame % 50 == 0);
         assert!(segmenter.bitrate(now) < Rate::kbps(2_300), "frame {frame}");
     }
+}
+
+/// Frames of these many packets, each of which holds its number. A keyframe comes every 50.
+fn film(segmenter: &mut Segmenter, sizes: &[usize], arrival_ms: impl Fn(i64) -> i64) {
+    for (n, &packets) in (0..).zip(sizes) {
+        let packet = |nth| [&[n as u8, nth as u8][..], &[0; 186]].concat();
+        let frame = Vec::from_iter((0..packets).flat_map(packet));
+        segmenter.push(at(arrival_ms(n)), at(n * 40), &frame, n % 50 == 0);
+        segmenter.advance(TimeDelta::millis(40));
+    }
+}
+
+fn signed(seq: u32, segment: &Segment) -> Manifest {
+    let mut manifest = full_generation(seq).manifest().clone();
+    (manifest.keyframe, manifest.time) = (segment.keyframe, segment.began - at(0));
+    Generation::sign(manifest, segment.bytes.clone(), &key()).manifest().clone()
+}
+
+fn bytes_of(segments: &[Segment]) -> Vec<&[u8]> {
+    segments.iter().map(|it| &it.bytes[..]).collect()
+}
+
+#[test]
+fn a_generation_is_cut_with_its_last_frame_or_once_the_feed_has_paused() {
+    let mut segmenter = Segmenter::default();
+    film(&mut segmenter, &[30; 5], |n| n * 40);
+    assert_eq!(segmenter.pop_before(Instant::NEVER).unwrap().bytes.len(), 4 * 30 * 188);
+    assert_eq!(segmenter.deadline(), at(160 + 450));
+}
+
+proptest! {
+    #[test]
+    fn the_log_is_continued_from_any_generation_however_pauses_have_cut_it(
+        sizes in prop::collection::vec(1..250_usize, 70),
+        pauses in [0..70_i64, 0..70_i64],
+        logged: prop::sample::Index,
+    ) {
+        let [mut active, mut standby] = [Segmenter::default(), Segmenter::default()];
+        let paused_at = |pause| move |n| n * 40 + if n >= pause { 500 } else { 0 };
+        film(&mut active, &sizes, paused_at(pauses[0]));
+        film(&mut standby, &sizes, paused_at(pauses[1]));
+        let written = finish(active);
+        let (log, lost) = written.split_at(logged.index(written.len()) + 1);
+        (0..).zip(log).for_each(|(seq, it)| standby.note_logged(&signed(seq, it)));
+        standby.resume_at(standby.find_end(at(0)).unwrap());
+        let sequel = finish(standby);
+        prop_assert!(bytes_of(&sequel).concat() == bytes_of(lost).concat());
+        if log[log.len() - 1].began >= at(pauses[0].max(pauses[1]) * 40) {
+            prop_assert!(bytes_of(&sequel) == bytes_of(lost));
+        }
+    }
+}
+
+#[test]
+fn a_log_that_ends_in_padding_is_not_continued_from_other_padding() {
+    let padding = [&[0x47, 0x1f, 0xff][..], &[0; 185]].concat().repeat(500);
+    let feed = |frames: u8| {
+        let mut segmenter = Segmenter::default();
+        for n in 0..frames {
+            segmenter.push(at(0), at(0), &[&[n; 188][..], &padding].concat(), n == 0);
+        }
+        segmenter
+    };
+    let mut log = finish(feed(4));
+    log.pop();
+    assert!(padding.starts_with(&log[log.len() - 1].bytes));
+    let ends = [3, 4].map(|frames| {
+        let mut standby = feed(frames);
+        (0..).zip(&log).for_each(|(seq, it)| standby.note_logged(&signed(seq, it)));
+        standby.find_end(at(0)).map(|it| it.cut)
+    });
+    assert_eq!(ends, [None, Some(log.len() - 1)]);
 }
