@@ -1,10 +1,18 @@
 //! Finds where the log ends in our own feed, wherever its writer cut it. See journal 4650.
 
-use super::segmenter::{Cut, TS_PACKET_LEN};
 use crate::{Instant, Manifest};
 
+pub(super) const TS_PACKET_LEN: usize = 188;
 /// A group of pictures that has more generations than this is not followed to its end.
 const MAX_GENERATIONS: usize = 4_096;
+
+/// Some of our own feed, between two of our own cuts.
+pub(super) struct OwnCut<'a> {
+    pub began: Instant,
+    /// How many bytes lie between the start of its keyframe and its own.
+    pub since_keyframe: usize,
+    pub bytes: &'a [u8],
+}
 
 /// A place between two bytes of the feed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,13 +44,13 @@ impl LogEnd {
 
     /// The log ends as many bytes after a keyframe of ours as after its own. Where the two differ earlier
     /// in that group of pictures, it may still end at one of our `cuts`. Its times count from `clock_began`.
-    pub fn find(&self, cuts: &[&Cut], clock_began: Instant) -> Option<FeedPlace> {
+    pub fn find(&self, cuts: &[OwnCut], clock_began: Instant) -> Option<FeedPlace> {
         let (first, tail) = self.0.first().zip(self.0.last())?;
         let since_keyframe =
             first.keyframe.then(|| self.0.iter().map(|it| usize::from(it.len)).sum());
         let mut places = Vec::new();
         for (nth, cut) in cuts.iter().enumerate() {
-            let whole = cut.segment.bytes.len();
+            let whole = cut.bytes.len();
             let counted = since_keyframe.and_then(|it: usize| it.checked_sub(cut.since_keyframe));
             let counted = counted.filter(|it| (1..=whole).contains(it));
             let alike = (whole == usize::from(tail.len) && counted != Some(whole)).then_some(whole);
@@ -50,15 +58,14 @@ impl LogEnd {
         }
         // A feed may repeat itself.
         let date = clock_began + tail.time;
-        places.sort_by_key(|it| (cuts[it.cut].segment.began - date).as_micros().abs());
+        places.sort_by_key(|it| (cuts[it.cut].began - date).as_micros().abs());
         places.into_iter().find(|&place| self.ends_at(cuts, place))
     }
 
     /// Padding is the same everywhere, so it counts only with the generations that lead up to it.
-    fn ends_at(&self, cuts: &[&Cut], place: FeedPlace) -> bool {
-        let earlier = cuts[..place.cut].iter().rev().map(|it| &it.segment.bytes[..]);
-        let mut stretches =
-            [&cuts[place.cut].segment.bytes[..place.len]].into_iter().chain(earlier);
+    fn ends_at(&self, cuts: &[OwnCut], place: FeedPlace) -> bool {
+        let earlier = cuts[..place.cut].iter().rev().map(|it| it.bytes);
+        let mut stretches = [&cuts[place.cut].bytes[..place.len]].into_iter().chain(earlier);
         let mut before = Vec::new();
         for manifest in self.0.iter().rev() {
             while before.len() < manifest.len.into() {
