@@ -33,6 +33,7 @@ use swarmcast_proto::webrtc::{
     Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates, is_signal,
     is_tab, may_go_by_http,
 };
+use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Instant, Preparer, Rate, TimeDelta};
 
 use self::channels::Channels;
@@ -404,7 +405,9 @@ impl<S: Socket> Socket for WebRtc<S> {
             if transmit.datagram.len() < 1_000 && !is_tab(transmit.to) {
                 self.recent_peers.on_send(now, transmit.to, transmit.datagram);
             }
-            if !is_tab(transmit.to) && unconnected_payload(transmit.datagram).is_some() {
+            // The copy to the other origin has a share of its own, and takes nothing from strangers'.
+            let payload = unconnected_payload(transmit.datagram);
+            if !is_tab(transmit.to) && payload.is_some_and(|it| !TrackerMessage::is_copy(it)) {
                 tracker_bytes += transmit.ip_len();
             }
             self.counted += transmit.ip_len() as u64;

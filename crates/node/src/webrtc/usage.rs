@@ -43,10 +43,10 @@ impl Split {
     }
 }
 
-/// Whether `datagram` shows that somebody wants the stream. The other origin's heartbeats do not.
+/// Whether `datagram` shows that somebody wants the stream. The other origin's heartbeats and copies do not.
 pub(super) fn is_call(datagram: &[u8]) -> bool {
     let message = unconnected_payload(datagram).and_then(TrackerMessage::parse);
-    message.is_some_and(|it| !matches!(it, TrackerMessage::Heartbeat(_)))
+    message.is_some_and(|it| !matches!(it, TrackerMessage::Heartbeat(_) | TrackerMessage::Copy(_)))
 }
 
 #[cfg(test)]

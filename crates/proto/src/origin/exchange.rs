@@ -108,6 +108,17 @@ pub(super) struct FrontendDemand {
     pub joins: Rate,
 }
 
+/// From the copy to the budget.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CopyDemand {
+    /// What keeps the other origin up with the generations that we sign.
+    pub live: Rate,
+    /// Older generations or saved input are waiting to be sent.
+    pub has_backlog: bool,
+    /// What it has lately sent, of both kinds.
+    pub in_use: Rate,
+}
+
 /// From the budget to the stream, for each rendition.
 pub(super) struct SwarmShare {
     /// What it may take bookings for.

@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 pub(super) struct Randomness {
     pub stream: StreamRandomness,
     pub frontend: [u8; 32],
+    pub copy: [u8; 32],
 }
 
 pub(super) struct StreamRandomness {
@@ -21,6 +22,7 @@ impl Randomness {
         let first_seeder = rng.random();
         let failover = if has_partner { rng.random() } else { 0 };
         let frontend = rng.random();
-        Self { stream: StreamRandomness { first_seeder, failover, epochs: rng }, frontend }
+        let copy = blake3::derive_key("swarmcast copier", &seed);
+        Self { stream: StreamRandomness { first_seeder, failover, epochs: rng }, frontend, copy }
     }
 }

@@ -284,6 +284,9 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                 })
             }
         ),
+        any::<(u64, u64, [u8; 20])>().prop_map(|(sender, counter, sealed)| {
+            TrackerMessage::Copy(CopyPacket { sender, counter, sealed: Ciphertext(sealed.into()) })
+        }),
         (any::<u64>(), manifest()).prop_map(|(cookie, manifest)| {
             TrackerMessage::StaleEpoch { cookie, manifest: Box::new(manifest) }
         }),

@@ -5,10 +5,12 @@
 
 use crate::Rate;
 use crate::fair_share::{Demand, divide};
-use crate::origin::exchange::SwarmNeeds;
+use crate::origin::exchange::{CopyDemand, SwarmNeeds};
 use crate::params::LedgerParams;
 
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX / 2);
+/// Backfill has this share of the cap however many are waiting to watch.
+const LEAST_BACKFILL_SHARE: f64 = 0.03;
 /// How many demands each swarm makes.
 const STEPS: usize = 4;
 
@@ -19,6 +21,8 @@ enum Priority {
     Promised,
     /// What those who are watching cannot do without, and enough for joins to begin.
     Essential,
+    /// The live copy, without which a takeover loses frames, and enough for backfill to move at all.
+    Copy,
     /// What keeps those who are watching in their renditions. It comes out of the other swarms' shares alone.
     Counted,
     /// Letting more in: the joins themselves, and the seeding that a larger swarm needs.
@@ -27,6 +31,8 @@ enum Priority {
     Leases,
     /// Seeding that makes a swarm quicker, or that rests on claims which may be false.
     Comfort,
+    /// The rest of what the copy sends.
+    Backfill,
 }
 
 /// All that is asked of the cap at one moment.
@@ -38,6 +44,7 @@ pub(super) struct Demands<'a> {
     /// What has lately gone to the tracker's replies, to pages and to browsers' handshakes.
     pub joins: Rate,
     pub swarms: &'a [SwarmNeeds],
+    pub copy: CopyDemand,
 }
 
 /// How the cap is divided until the next tick.
@@ -55,6 +62,8 @@ pub(super) struct Ledger {
     pub leases: Rate,
     /// By how much what has been promised may rise, before it displaces a swarm's essential seeding.
     pub raises: Rate,
+    /// What the copy may send. Of what nobody else asks for, half is left for viewers' bursts.
+    pub copy: Rate,
 }
 
 impl Demands<'_> {
@@ -107,23 +116,29 @@ impl Demands<'_> {
     fn serve(&self, joins: Rate, leases: Rate) -> Ledger {
         use Priority::*;
         let least_joins = joins.min(self.capacity.scaled(self.params.least_join_share));
+        let least_backfill = if self.copy.has_backlog { LEAST_BACKFILL_SHARE } else { 0.0 };
+        let least_copy = self.copy.live + self.capacity.scaled(least_backfill);
         let mut demands = vec![
             Demand::new(Promised, self.promised),
             Demand::new(Essential, least_joins),
             Demand::new(Growth, joins.less(least_joins)).weighing(self.params.join_weight),
             Demand::new(Leases, leases),
+            Demand::new(Copy, least_copy),
+            Demand::new(Backfill, self.copy.in_use.less(least_copy)),
         ];
         demands.extend(self.of_swarms(|_| Rate::ZERO));
         let granted = divide(self.capacity, &demands);
         let idle = self.capacity.less(granted.iter().copied().sum());
-        let [_, least_joins, more_joins, leases, ref swarms @ ..] = granted[..] else {
-            unreachable!("there are four demands besides the swarms'");
+        let [_, least_joins, more_joins, leases, copy, backfill, ref swarms @ ..] = granted[..]
+        else {
+            unreachable!("there are six demands besides the swarms'");
         };
         let swarms = sum_by_swarm(swarms);
         let essential = self.swarms.iter().map(|swarm| swarm.essential).sum();
         let raises = self.capacity.less(self.promised).less(essential);
         let joins = least_joins + more_joins;
-        Ledger { swarms, idle, lacking: Vec::new(), joins, leases, raises }
+        let copy = copy + (backfill + idle).scaled(0.5);
+        Ledger { swarms, idle, lacking: Vec::new(), joins, leases, raises, copy }
     }
 }
 
@@ -153,6 +168,7 @@ mod tests {
             promised: mbps(promised),
             joins: mbps(joins),
             swarms: &[swarm],
+            copy: CopyDemand::default(),
         };
         let Ledger { swarms, idle, joins, leases, .. } = demands.ledger();
         [swarms[0], idle, joins, leases].map(|rate| (rate.as_kbps() + 500) / 1_000)
@@ -183,10 +199,27 @@ mod tests {
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
             let (promised, joins) = (Rate::ZERO, Rate::ZERO);
             let swarms = &[swarm(counted, 1.0), swarm(0, 3.0)];
-            let ledger = Demands { params, capacity, promised, joins, swarms }.ledger();
+            let copy = CopyDemand::default();
+            let ledger = Demands { params, capacity, promised, joins, swarms, copy }.ledger();
             [ledger.swarms[0], ledger.swarms[1], ledger.lacking[0]].map(Rate::as_kbps)
         };
         assert_eq!([shares(0), shares(50), shares(120)], [[30, 70, 0], [60, 40, 0], [90, 10, 30]]);
+    }
+
+    #[test]
+    fn the_live_copy_comes_after_what_viewers_cannot_do_without_and_backfill_after_all_else() {
+        let shares = |essential, growth| {
+            let [essential, growth, live, in_use] = [essential, growth, 10, 50].map(Rate::kbps);
+            let (counted, vital) = (Rate::ZERO, Rate::ZERO);
+            let swarms =
+                &[SwarmNeeds { essential, counted, growth, comfort: growth, vital, weight: 1.0 }];
+            let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
+            let (promised, joins) = (Rate::ZERO, Rate::ZERO);
+            let copy = CopyDemand { live, has_backlog: true, in_use };
+            let ledger = Demands { params, capacity, promised, joins, swarms, copy }.ledger();
+            [ledger.swarms[0], ledger.copy].map(Rate::as_kbps)
+        };
+        assert_eq!([shares(96, 96), shares(20, 500), shares(7, 7)], [[96, 4], [87, 13], [7, 53]]);
     }
 
     #[test]

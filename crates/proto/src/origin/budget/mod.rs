@@ -5,7 +5,7 @@ mod pool;
 
 use self::ledger::{Demands, Ledger};
 pub use self::pool::{Pool, PoolDemand};
-use super::exchange::{FrontendDemand, FrontendShare, SwarmDemand, SwarmShare};
+use super::exchange::{CopyDemand, FrontendDemand, FrontendShare, SwarmDemand, SwarmShare};
 use crate::congestion::uplink::UplinkEstimator;
 use crate::congestion::vote::Voter;
 use crate::tuning::LANES;
@@ -24,6 +24,14 @@ const USUAL_LOSS: f64 = 0.1;
 const POOL_HEADROOM: f64 = 1.25;
 /// And for this much with no video, to answer those who are waiting for it.
 const LEAST_OF_POOL: Rate = Rate::kbps(300);
+
+/// The cap, divided until the next tick.
+pub(super) struct Shares {
+    /// One for each swarm.
+    pub swarms: Vec<SwarmShare>,
+    pub frontend: FrontendShare,
+    pub copy: Rate,
+}
 
 pub(super) struct Budget {
     params: &'static Params,
@@ -118,13 +126,14 @@ impl Budget {
         std::mem::take(&mut self.is_cap_lowered).then(|| cap.less(essential(swarms) + fill))
     }
 
-    /// Divides the cap until the next tick. There is one share for each of the `swarms`.
+    /// Divides the cap until the next tick.
     pub fn divide(
         &mut self,
         swarms: &[SwarmDemand],
         frontend: FrontendDemand,
-    ) -> (Vec<SwarmShare>, FrontendShare) {
-        self.pool_demand = self.ask_pool(swarms, &frontend);
+        copy: CopyDemand,
+    ) -> Shares {
+        self.pool_demand = self.ask_pool(swarms, &frontend, copy.live);
         let params = &self.params.ledger;
         let FrontendDemand { promised, joins } = frontend;
         let least = total(swarms, |it| it.rate).scaled(LEAST_COPIES);
@@ -137,19 +146,25 @@ impl Budget {
             total(swarms, |it| it.needs.essential.min(it.rate.scaled(params.essential_copies)));
         let kept = promised.min(capacity.less(sources));
         let needs = Vec::from_iter(swarms.iter().map(|it| it.needs));
-        let ledger = Demands { params, capacity, promised: kept, joins, swarms: &needs }.ledger();
+        let ledger =
+            Demands { params, capacity, promised: kept, joins, swarms: &needs, copy }.ledger();
         let frontend = FrontendShare {
             joins: ledger.joins,
             promised,
             leases: ledger.leases.less(total(swarms, |it| it.discount)),
-            urgent_leases: self.lendable(capacity, swarms),
+            urgent_leases: self.lendable(capacity, swarms).less(copy.live),
             raises: ledger.raises,
         };
-        (swarm_shares(&ledger, pace), frontend)
+        Shares { swarms: swarm_shares(&ledger, pace), frontend, copy: ledger.copy }
     }
 
     /// The caps under which the ledger would meet each step of these demands.
-    fn ask_pool(&self, swarms: &[SwarmDemand], frontend: &FrontendDemand) -> PoolDemand {
+    fn ask_pool(
+        &self,
+        swarms: &[SwarmDemand],
+        frontend: &FrontendDemand,
+        live_copy: Rate,
+    ) -> PoolDemand {
         let params = &self.params.ledger;
         let gross =
             |rate: Rate| rate.scaled((PACED_SHARE * (1.0 - params.least_join_share)).recip());
@@ -157,13 +172,13 @@ impl Budget {
             (it.needs.essential + it.needs.vital).max(it.needs.counted) + it.discount
         };
         let (copy, in_use) =
-            (total(swarms, |it| it.rate), frontend.promised + total(swarms, relied_on));
+            (total(swarms, |it| it.rate), frontend.promised + live_copy + total(swarms, relied_on));
         let growth = total(swarms, |it| it.needs.growth.max(relied_on(it)));
         PoolDemand {
             least: gross(copy.scaled(params.essential_copies)).max(LEAST_OF_POOL),
             in_use: gross(in_use),
             needed: gross(in_use.scaled(POOL_HEADROOM) + copy).max(LEAST_OF_POOL),
-            wanted: gross(frontend.promised + frontend.joins + growth + copy),
+            wanted: gross(frontend.promised + frontend.joins + live_copy + growth + copy),
             ..PoolDemand::default()
         }
     }

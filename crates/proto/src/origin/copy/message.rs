@@ -1,0 +1,49 @@
+//! What goes in the link's lanes.
+
+use serde::{Deserialize, Serialize};
+
+use super::disk::{Item, Rest, SavedInput};
+use super::holdings::{Holdings, Horizon};
+use crate::Generation;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message {
+    /// A record of the log. It is believed only with its signature.
+    Generation(Vec<u8>),
+    Input(SavedInput),
+    /// Asks for a batch of what the sender's folder wants.
+    Ask {
+        /// Since the last that it asked with on this link.
+        changes: Holdings,
+        horizon: Horizon,
+    },
+    /// Ends a batch.
+    Done(Rest),
+    /// A batch that left nothing is durable.
+    Stored,
+}
+
+impl Message {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("every length is known")
+    }
+
+    pub fn of_generation(generation: &Generation) -> Vec<u8> {
+        let mut bytes = Self::Generation(generation.to_record()).encode();
+        // A simulator's record is short, and its network must be charged for a real one.
+        let manifest = generation.manifest();
+        bytes.resize(bytes.len().max(manifest.encoded_len() + usize::from(manifest.len)), 0);
+        bytes
+    }
+
+    pub fn of_item(item: Item) -> Vec<u8> {
+        match item {
+            Item::Generation(generation) => Self::of_generation(&generation),
+            Item::Input(input) => Self::Input(input).encode(),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}

@@ -1,0 +1,394 @@
+//! Two copiers with disks in memory, on a link that is stepped a millisecond at a time.
+
+use std::collections::VecDeque;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::Epoch;
+use crate::fixtures::{Notepad, address, at, generation, key};
+use crate::wire::TrackerMessage;
+
+const LATENCY: TimeDelta = TimeDelta::millis(20);
+const SHARE: Rate = Rate::kbps(20_000);
+/// Ten generations a second make about 1 Mbit/s.
+const GENERATION_BYTES: usize = 12_000;
+const VIDEO: Rate = Rate::kbps(960);
+
+struct End {
+    copier: Copier,
+    disk: MemoryDisk,
+    /// Each with when the disk will have done it.
+    tasks: VecDeque<(Instant, DiskTask)>,
+    is_disk_hung: bool,
+    /// The epoch that it signs, if it leads, and the next sequence number.
+    signing: Option<(Epoch, u32)>,
+    /// The session of input that it saves, and how far.
+    session: Option<(u64, u64)>,
+    followed: Vec<(Instant, Generation)>,
+    /// Nothing that it sends arrives.
+    is_mute: bool,
+    /// When its line will have carried all that it has been given.
+    line_free: Instant,
+    sent: Vec<(Instant, Vec<u8>)>,
+}
+
+struct Pair {
+    now: Instant,
+    ends: [End; 2],
+    flying: Vec<(Instant, usize, CopyPacket)>,
+    loss: f64,
+    jitter_ms: i64,
+    line: Rate,
+    rng: ChaCha8Rng,
+}
+
+impl Pair {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let ends = [(); 2].map(|()| End::new(&mut rng, at(0), MemoryDisk::default()));
+        let line = Rate::kbps(1_000_000);
+        let mut pair =
+            Self { now: at(0), ends, flying: vec![], loss: 0.0, jitter_ms: 0, line, rng };
+        pair.run_ms(300);
+        pair
+    }
+
+    fn lead(&mut self, side: usize) {
+        let epoch = Epoch { count: 1_000, nonce: self.rng.random(), rendition: 0 };
+        self.ends[side].signing = Some((epoch, 0));
+    }
+
+    fn save_input(&mut self, side: usize) {
+        self.ends[side].session = Some((self.rng.random(), 0));
+    }
+
+    /// It comes back with the first so many records of its disk.
+    fn restart(&mut self, side: usize, kept: usize) {
+        let (mut disk, mut count) = (self.ends[side].disk.clone(), 0..kept);
+        disk.retain(|_| count.next().is_some());
+        self.ends[side] = End::new(&mut self.rng, self.now, disk);
+    }
+
+    fn stop_recording(&mut self) {
+        self.ends.iter_mut().for_each(|it| (it.signing, it.session) = (None, None));
+    }
+
+    fn run_ms(&mut self, millis: i64) {
+        (0..millis).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now += TimeDelta::millis(1);
+        let now = self.now;
+        for (_, to, packet) in self.flying.extract_if(.., |it| it.0 <= now) {
+            self.ends[to].receive(now, packet);
+        }
+        for (side, end) in self.ends.iter_mut().enumerate() {
+            for bytes in end.turn(now) {
+                let Some(TrackerMessage::Copy(packet)) = TrackerMessage::parse(&bytes) else {
+                    panic!("it sends nothing else");
+                };
+                end.line_free =
+                    end.line_free.max(now) + self.line.time_for(bytes.len() as u64 + 29);
+                let jitter = TimeDelta::millis(self.rng.random_range(0..=self.jitter_ms));
+                if !end.is_mute && !self.rng.random_bool(self.loss) {
+                    self.flying.push((end.line_free + LATENCY + jitter, 1 - side, packet));
+                }
+                end.sent.push((now, bytes));
+            }
+        }
+    }
+
+    /// Runs until both say that they are level, and checks that they are.
+    #[track_caller]
+    fn assert_levels_within_s(&mut self, seconds: i64) {
+        let since = self.now;
+        while !self.ends.iter().all(|it| it.copier.is_level_since(since)) {
+            assert!(self.now - since < TimeDelta::secs(seconds), "they are not level");
+            self.step();
+        }
+        let [first, second] = self.ends.each_ref().map(End::labels);
+        assert_eq!(first, second);
+    }
+
+    fn past(&self, side: usize) -> Past {
+        self.ends[side].copier.past(self.now)
+    }
+}
+
+impl End {
+    fn new(rng: &mut ChaCha8Rng, now: Instant, disk: MemoryDisk) -> Self {
+        Self {
+            copier: Copier::new(&key(), rng.random(), now),
+            disk,
+            tasks: VecDeque::new(),
+            is_disk_hung: false,
+            signing: None,
+            session: None,
+            followed: Vec::new(),
+            is_mute: false,
+            line_free: now,
+            sent: Vec::new(),
+        }
+    }
+
+    fn labels(&self) -> Vec<(Track, u64)> {
+        let labels = self.disk.items().iter().map(Item::label);
+        let mut labels = Vec::from_iter(labels.map(|it| (it.track, it.span.end)));
+        labels.sort();
+        labels
+    }
+
+    fn log(&mut self, generation: Generation) {
+        self.copier.on_logging(&generation);
+        self.disk.log(Item::Generation(generation));
+        self.copier.on_durable(|_| true);
+    }
+
+    fn receive(&mut self, now: Instant, packet: CopyPacket) {
+        let (follows, mut followed) = (self.signing.is_none(), Vec::new());
+        self.copier.on_packet(now, packet);
+        self.copier.offer_live(|it| follows.then(|| followed.push(it)).is_some());
+        for generation in followed {
+            self.followed.push((now, generation.clone()));
+            self.log(generation);
+        }
+    }
+
+    fn turn(&mut self, now: Instant) -> Vec<Vec<u8>> {
+        if now.as_micros() % 100_000 == 0 {
+            self.record();
+            let demand = self.copier.demand(now, self.signing.map_or(Rate::ZERO, |_| VIDEO));
+            self.copier.set_share(now, demand, SHARE);
+        }
+        if self.tasks.front().is_some_and(|it| it.0 <= now && !self.is_disk_hung) {
+            let (_, task) = self.tasks.pop_front().unwrap();
+            self.copier.on_outcome(now, self.disk.perform(task));
+        }
+        let mut net = Notepad::default();
+        if self.copier.next_timer() <= now {
+            self.copier.on_timer(now, address(1), &mut net);
+        }
+        let tasks = std::iter::from_fn(|| self.copier.poll_task());
+        self.tasks.extend(tasks.map(|task| (now + TimeDelta::millis(5), task)));
+        net.unparsed
+    }
+
+    fn record(&mut self) {
+        if let Some((epoch, seq)) = self.signing {
+            self.signing = Some((epoch, seq + 1));
+            self.log(generation(epoch, seq, GENERATION_BYTES));
+        }
+        if let Some((id, end)) = &mut self.session {
+            *end += 1;
+            let track = Track::Session { id: *id, is_reserve: false };
+            let label = Label { track, span: 0..*end, date_s: 1_000 };
+            let bytes = vec![7; GENERATION_BYTES];
+            self.disk.log(Item::Input(SavedInput { label, is_standbys: false, bytes }));
+        }
+    }
+
+    fn bytes_sent(&self, times: std::ops::Range<Instant>) -> u64 {
+        let sent = self.sent.iter().filter(|(at, _)| times.contains(at));
+        sent.map(|(_, bytes)| bytes.len() as u64 + 29).sum()
+    }
+
+    fn followed_seqs(&self) -> Vec<u32> {
+        self.followed.iter().map(|(_, it)| it.id().seq).collect()
+    }
+}
+
+/// One in which the first has led for this long, and the second has just come back with an empty disk.
+fn after_a_loss_of_seconds(seconds: i64) -> Pair {
+    let mut pair = Pair::new(1);
+    pair.lead(0);
+    pair.run_ms(seconds * 1_000);
+    pair.restart(1, 0);
+    pair
+}
+
+#[test]
+fn every_generation_comes_live_and_in_order_though_packets_are_lost_and_reordered() {
+    let mut pair = Pair::new(1);
+    (pair.loss, pair.jitter_ms) = (0.05, 15);
+    pair.lead(0);
+    pair.run_ms(30_000);
+    pair.stop_recording();
+    pair.run_ms(1_000);
+    assert_eq!(pair.ends[1].followed_seqs(), Vec::from_iter(0..300));
+    let lags = pair.ends[1].followed.iter().map(|(came, it)| *came - at(400) - it.manifest().time);
+    assert!(lags.max() < Some(TimeDelta::millis(400)));
+}
+
+#[test]
+fn a_healthy_copy_costs_little_more_than_the_video_and_shows_none_of_it() {
+    let mut pair = Pair::new(1);
+    pair.lead(0);
+    pair.run_ms(10_000);
+    let [there, back] = pair.ends.each_ref().map(|it| it.bytes_sent(at(0)..pair.now) as f64);
+    let video = (100 * GENERATION_BYTES) as f64;
+    assert!(there < 1.15 * video && back < 0.05 * video, "{there} and {back} for {video}");
+    let secret = &pair.ends[1].followed[50].1.bytes()[2_000..2_016];
+    assert!(!pair.ends[0].sent.iter().any(|(_, it)| it.windows(16).any(|it| it == secret)));
+}
+
+#[test]
+fn the_live_copy_goes_on_for_a_while_though_nothing_comes_back() {
+    let mut pair = Pair::new(1);
+    pair.lead(0);
+    pair.run_ms(1_000);
+    pair.ends[1].is_mute = true;
+    pair.run_ms(2_550);
+    assert_eq!(pair.ends[1].followed_seqs(), Vec::from_iter(0..35));
+    pair.run_ms(10_000);
+    assert!(pair.ends[0].bytes_sent(pair.now - TimeDelta::secs(5)..pair.now) < 5_000);
+    pair.ends[1].is_mute = false;
+    pair.run_ms(1_000);
+    pair.stop_recording();
+    pair.assert_levels_within_s(5);
+}
+
+#[test]
+fn an_empty_disk_is_behind_until_it_has_caught_up_and_follows_live_meanwhile() {
+    let mut pair = after_a_loss_of_seconds(60);
+    while pair.past(1) == Past::Behind {
+        assert!(pair.now < at(75_000) && pair.past(0) == Past::Whole);
+        pair.step();
+    }
+    assert_eq!(pair.past(1), Past::Whole);
+    let held = pair.ends[1].labels();
+    assert!((1..=600).eq(held.iter().map(|it| it.1).take(600)));
+    assert!(pair.ends[1].followed_seqs().windows(2).all(|it| it[1] == it[0] + 1));
+    let seconds = (60_000..75_000).step_by(10).map(|from| at(from)..at(from + 1_000));
+    let most = seconds.map(|second| pair.ends[0].bytes_sent(second)).max().unwrap();
+    assert!(most as f64 <= SHARE.as_bytes_per_sec() as f64 * 1.01);
+}
+
+#[test]
+fn an_origin_whose_partner_is_away_answers_with_what_it_has() {
+    let mut pair = after_a_loss_of_seconds(60);
+    pair.run_ms(1_500);
+    pair.ends[0].is_mute = true;
+    pair.run_ms(5_000);
+    assert_eq!(pair.past(1), Past::Behind);
+    pair.run_ms(6_000);
+    assert_eq!(pair.past(1), Past::Partial);
+    pair.restart(1, 0);
+    assert_eq!(pair.past(1), Past::Behind);
+    pair.run_ms(2_001);
+    assert_eq!(pair.past(1), Past::Partial);
+}
+
+#[test]
+fn backfill_keeps_the_queue_of_a_thin_line_short_and_still_uses_it() {
+    let mut pair = after_a_loss_of_seconds(60);
+    pair.line = Rate::kbps(3_000);
+    let mut queues = Vec::from_iter((0..20_000).map(|_| {
+        pair.step();
+        pair.ends[0].line_free - pair.now
+    }));
+    queues.sort();
+    assert!(queues[10_000] < TimeDelta::millis(40), "{:?}", queues[10_000]);
+    assert!(queues[19_999] < TimeDelta::millis(400), "{:?}", queues[19_999]);
+    assert!(pair.ends[1].labels().len() > 350, "{}", pair.ends[1].labels().len());
+}
+
+#[test]
+fn the_live_copy_does_not_fill_a_line_that_is_too_thin_for_it() {
+    let mut pair = Pair::new(1);
+    pair.line = Rate::kbps(700);
+    pair.lead(0);
+    pair.run_ms(5_000);
+    for _ in 0..20_000 {
+        pair.step();
+        assert!(pair.ends[0].line_free - pair.now < TimeDelta::millis(600));
+    }
+    pair.stop_recording();
+    pair.assert_levels_within_s(60);
+}
+
+#[test]
+fn what_lies_before_a_folders_horizon_is_never_sent() {
+    let mut pair = after_a_loss_of_seconds(60);
+    pair.stop_recording();
+    pair.ends[1].disk.horizon.log_s = 1_050;
+    pair.run_ms(20_000);
+    assert_eq!((pair.ends[1].labels().len(), pair.past(1)), (100, Past::Whole));
+    assert!(pair.ends[0].bytes_sent(at(60_400)..pair.now) < 125 * GENERATION_BYTES as u64);
+}
+
+#[test]
+fn a_disk_with_no_room_is_not_whole_and_catches_up_once_it_has_some() {
+    let mut pair = after_a_loss_of_seconds(20);
+    pair.run_ms(1_000);
+    pair.ends[1].disk.horizon = Horizon::NO_ROOM;
+    pair.run_ms(5_000);
+    assert_eq!(pair.past(1), Past::Partial);
+    pair.ends[1].disk.horizon = Horizon::default();
+    pair.stop_recording();
+    pair.assert_levels_within_s(10);
+    assert_eq!(pair.past(1), Past::Whole);
+}
+
+#[test]
+fn packets_for_an_earlier_run_change_nothing_whether_replayed_or_altered() {
+    let mut pair = Pair::new(1);
+    pair.lead(0);
+    pair.run_ms(2_000);
+    let old = std::mem::take(&mut pair.ends[0].sent);
+    pair.restart(1, 0);
+    let (now, standby) = (pair.now, &mut pair.ends[1]);
+    for (_, bytes) in old {
+        let Some(TrackerMessage::Copy(packet)) = TrackerMessage::parse(&bytes) else { panic!() };
+        standby.receive(now, packet.clone());
+        standby.receive(now, CopyPacket { counter: packet.counter + 1, ..packet });
+    }
+    assert!(standby.followed.is_empty() && !standby.copier.link.is_up(now));
+}
+
+#[test]
+fn a_copier_with_another_key_is_not_heard() {
+    let mut pair = Pair::new(1);
+    pair.restart(0, 0);
+    pair.ends[1].copier = Copier::new(&SigningKey::from_bytes(&[8; 32]), [1; 32], pair.now);
+    pair.flying.clear();
+    pair.run_ms(2_000);
+    assert!(pair.ends.iter().all(|it| !it.copier.link.is_up(pair.now)));
+}
+
+/// The disks assert that nothing is written twice.
+#[test]
+fn after_any_faults_both_folders_hold_all_that_either_kept_and_each_session_in_order() {
+    for seed in 0..200 {
+        let mut pair = Pair::new(seed);
+        (pair.loss, pair.jitter_ms) = [(0.0, 0), (0.05, 10), (0.1, 60)][seed as usize % 3];
+        for _ in 0..12 {
+            let side = pair.rng.random_range(0..2);
+            let held = pair.ends[side].disk.items().len();
+            match pair.rng.random_range(0..9) {
+                0 => pair.restart(side, held),
+                1 => pair.restart(side, held / 2),
+                2 => pair.restart(side, 0),
+                3 => pair.ends[side].is_mute ^= true,
+                4 => pair.ends[side].is_disk_hung ^= true,
+                5 => pair.ends[side].disk.horizon = Horizon::NO_ROOM,
+                6 => pair.save_input(side),
+                _ => pair.lead(side),
+            }
+            let millis = pair.rng.random_range(1..3_000);
+            pair.run_ms(millis);
+        }
+        pair.stop_recording();
+        for end in &mut pair.ends {
+            (end.is_mute, end.is_disk_hung, end.disk.horizon) = Default::default();
+        }
+        pair.run_ms(9_000);
+        let kept = pair.ends.each_ref().map(End::labels).concat();
+        pair.assert_levels_within_s(120);
+        let labels = pair.ends[0].labels();
+        assert!(kept.iter().all(|it| labels.binary_search(it).is_ok()), "seed {seed}");
+        assert_eq!([pair.past(0), pair.past(1)], [Past::Whole; 2], "seed {seed}");
+    }
+}
