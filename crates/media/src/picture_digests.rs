@@ -2,10 +2,10 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
+use crate::Part;
 use crate::mp4::{self, Codec, Kind, Unit};
 use crate::picture_reader::slices;
 use crate::ts::{self, Packet};
-use crate::{Container, Part};
 
 /// One coded picture, less all that a muxer may add to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,13 +41,17 @@ impl DigestReader {
 
     /// Takes the next part. The first must be a keyframe.
     pub fn push(&mut self, part: &Part) {
-        if part.container() == Container::Mp4 {
-            return self.push_chunks(&part.bytes);
+        self.push_bytes(&part.bytes);
+    }
+
+    /// Takes whole packets of MPEG-TS, or else more of MP4.
+    pub(crate) fn push_bytes(&mut self, bytes: &[u8]) {
+        if bytes.first() != Some(&ts::SYNC) {
+            return self.push_chunks(bytes);
         }
-        self.leading = self.leading.or_else(|| ts::leading_stream(&part.bytes));
+        self.leading = self.leading.or_else(|| ts::leading_stream(bytes));
         let pid = self.leading.map(|(_, pid)| pid);
-        for packet in part.bytes.as_chunks().0.iter().map(Packet).filter(|it| Some(it.pid()) == pid)
-        {
+        for packet in bytes.as_chunks().0.iter().map(Packet).filter(|it| Some(it.pid()) == pid) {
             let payload = packet.payload();
             let header = payload.get(8).filter(|_| packet.starts_pes());
             if packet.dts_and_pts().is_some() {

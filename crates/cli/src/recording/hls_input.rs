@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
-use swarmcast_media::objects::{Jump, Label, Listings, RecordingReader, Timeline};
+use swarmcast_media::objects::{Jump, JumpKind, Label, Listings, RecordingReader, Timeline};
 use swarmcast_media::{Format, InputExporter, Joint, Part};
 use swarmcast_proto::Instant;
 use swarmcast_server::log::Finding;
@@ -14,7 +14,7 @@ use swarmcast_server::log::input::{Content, InputFinding, Record, replay_input};
 
 use super::destination::Destination;
 
-pub const HAS_OTHERS: &str = "The HLS input has other bytes for some of the same moments, as from another \
+pub const HAS_OTHERS: &str = "The HLS input has other bytes for some of the same timestamps, as from another \
     packager or rendition. A whole export with --output FILE gives those a file of their own.";
 
 /// Takes a folder's saved records, to make the timeline of each rendition that was HLS.
@@ -69,19 +69,24 @@ pub fn is_all_in(folders: &[PathBuf]) -> bool {
 
 /// A sentence for each place at which the segments do not simply go on.
 pub fn describe_jumps(timeline: &Timeline) -> impl Iterator<Item = String> {
-    timeline.jumps.iter().map(|&Jump { date, track, by, is_hole }| {
+    timeline.jumps.iter().map(|&Jump { date, track, by, kind }| {
         let date = humantime::format_rfc3339_seconds(UNIX_EPOCH + date);
         let segments = if track == 0 { "segments" } else { "segments of sound" };
-        let by = by.map(|it| format!("timestamps jump by {:+.1} s", it.as_secs_f64()));
-        match (is_hole, by) {
-            (false, Some(by)) => format!(
-                "At {date}, the {by} in the HLS {segments}, as at an advertisement or a packager's restart."
+        let by = by.map(|it| format!(" Their timestamps jump by {:+.1} s.", it.as_secs_f64()));
+        let what = match kind {
+            JumpKind::Gap => format!("the HLS input's {segments} have a gap, which was NOT recorded"),
+            JumpKind::Splice => format!(
+                "the HLS {segments} are spliced, as at an advertisement or a packager's restart"
             ),
-            (_, by) => format!(
-                "At {date}, the HLS input's {segments} have a gap, which was NOT recorded{}.",
-                by.map(|it| format!(": their {it}")).unwrap_or_default()
+            JumpKind::Short => format!(
+                "one of the HLS input's {segments} ends sooner than its playlist said, and may lack its end"
             ),
-        }
+            JumpKind::Seam => format!(
+                "the HLS {segments} jump to another playlist, as of another packager or rendition. \
+                 Nothing shows whether the export lacks or repeats some of the match there"
+            ),
+        };
+        format!("At {date}, {what}.{}", by.unwrap_or_default())
     })
 }
 
@@ -123,7 +128,7 @@ pub fn write_others(
         notes.extend(omissions.iter().map(|it| format!("Of those other bytes, {it}.")));
     }
     notes.extend(destination.finish()?.into_iter().map(|path| {
-        format!("Other bytes for moments that the export has are in {}.", path.display())
+        format!("Other bytes for timestamps that the export has are in {}.", path.display())
     }));
     Ok(notes)
 }

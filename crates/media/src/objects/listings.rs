@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::label::{EntryFramer, Label};
+use super::leads::Picture;
 use super::span::{Reading, Span};
 
 /// A saved segment or part, less its bytes.
@@ -15,6 +16,7 @@ pub(super) struct Entry {
     pub nth: usize,
     pub reading: Reading,
     pub init: Rc<[u8]>,
+    pub pictures: Rc<[Picture]>,
 }
 
 /// All that was saved under one number.
@@ -68,8 +70,9 @@ impl Listings {
         let next = self.order.len();
         let nth = *self.order.entry(label).or_insert(next);
         self.inits.insert(self.inits.get(init).cloned().unwrap_or_else(|| init.into()));
-        let (reading, init) = (Reading::of(init, bytes), self.inits.get(init).cloned());
-        segment.add(Entry { label, nth, reading, init: init.unwrap_or_default() });
+        let (reading, pictures) = (Reading::of(init, bytes), Picture::all_in(init, bytes));
+        let init = self.inits.get(init).cloned().unwrap_or_default();
+        segment.add(Entry { label, nth, reading, init, pictures });
     }
 
     /// Release 0.6 saved a track in order, so a listing begins where a newer entry has an older number.
@@ -103,7 +106,7 @@ impl Segment {
                 *short = entry
             }
             Some(copy) if copy.init.is_empty() && copy.label.digest == digest => {
-                (copy.init, copy.reading) = (entry.init, entry.reading);
+                *copy = Entry { label: copy.label, nth: copy.nth, ..entry };
             }
             Some(_) => {}
             None => own.insert(own.partition_point(|it| it.label.part <= part), entry),

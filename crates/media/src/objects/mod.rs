@@ -6,8 +6,10 @@
 
 mod jumps;
 mod label;
+mod leads;
 mod listings;
 mod pacer;
+mod placed;
 mod reader;
 mod recording;
 #[cfg(any(test, feature = "samples"))]
@@ -21,7 +23,7 @@ mod timeline;
 
 use std::time::Duration;
 
-pub use self::jumps::Jump;
+pub use self::jumps::{Jump, JumpKind};
 pub use self::label::Label;
 pub use self::listings::Listings;
 pub use self::pacer::{Pacer, Variant};

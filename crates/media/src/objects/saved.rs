@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::jumps::JumpKind;
 use super::label::{EntryFramer, Label};
 use super::reader::WholeObject;
 use super::timeline::Timeline;
@@ -67,7 +68,8 @@ impl SavedObjects {
     }
 
     pub fn holes(&self) -> Vec<Instant> {
-        self.timeline.jumps.iter().filter(|it| it.is_hole).map(|it| time_of(it.date)).collect()
+        let holes = self.timeline.jumps.iter().filter(|it| it.kind != JumpKind::Splice);
+        holes.map(|it| time_of(it.date)).collect()
     }
 
     fn take_ready(&mut self) -> Vec<WholeObject> {

@@ -34,32 +34,8 @@ pub struct Span {
 impl Reading {
     /// Of these `bytes`, which follow the initialisation section `init`.
     pub fn of(init: &[u8], bytes: &[u8]) -> Self {
-        let packets = bytes.as_chunks().0.iter().map(ts::Packet);
-        let span = if packets.len() > 0 && packets.clone().all(|it| it.0[0] == ts::SYNC) {
-            let starts = packets.filter(|it| it.starts_pes() && it.dts_and_pts().is_some());
-            let video = starts.clone().find(|it| it.starts_video_frame());
-            let pid = video.or_else(|| starts.clone().next()).map(ts::Packet::pid);
-            let times = starts.filter(|it| Some(it.pid()) == pid).filter_map(|it| it.dts_and_pts());
-            Span::of(times.map(|(dts, _)| dts), video.is_some())
-        } else if bytes.starts_with(b"ID3") {
-            let frames = packed_frames(swarmcast_proto::Instant::ZERO, bytes).into_iter().flatten();
-            let times = frames.filter_map(|it| match it {
-                Elementary::Audio(_, frame) => Some(frame.dts),
-                _ => None,
-            });
-            Span::of(times, false)
-        } else if boxes::find(bytes, &[b"moof"]).is_some() {
-            let (mut framer, mut samples) = (mp4::Framer::default(), Vec::new());
-            [init, bytes].iter().for_each(|it| framer.push(it));
-            while let Some(unit) = framer.next_unit() {
-                samples.extend(if let Unit::Chunk(it) = unit { it.samples } else { Vec::new() });
-            }
-            let kind = framer.init.map(|it| it.leading_kind());
-            let times = samples.iter().filter(|it| Some(it.kind) == kind).map(|it| it.dts);
-            Span::of(times, kind == Some(mp4::Kind::Video))
-        } else {
-            None
-        };
+        let (times, is_video) = decoding_times(init, bytes);
+        let span = Span::of(times, is_video);
         let is_media = bytes.starts_with(b"ID3") || bytes.starts_with(&[ts::SYNC]);
         let lacks_init = init.is_empty() && boxes::find(bytes, &[b"moof"]).is_some();
         span.map_or(if is_media || lacks_init { Self::Untimed } else { Self::Unknown }, Self::Timed)
@@ -71,9 +47,39 @@ impl Reading {
     }
 }
 
+/// Those of the pictures, or else of the sound, and whether they are of pictures.
+pub(super) fn decoding_times(init: &[u8], bytes: &[u8]) -> (Vec<i64>, bool) {
+    let packets = bytes.as_chunks().0.iter().map(ts::Packet);
+    if packets.len() > 0 && packets.clone().all(|it| it.0[0] == ts::SYNC) {
+        let starts = packets.filter(|it| it.starts_pes() && it.dts_and_pts().is_some());
+        let video = starts.clone().find(|it| it.starts_video_frame());
+        let pid = video.or_else(|| starts.clone().next()).map(ts::Packet::pid);
+        let times = starts.filter(|it| Some(it.pid()) == pid).filter_map(|it| it.dts_and_pts());
+        (times.map(|(dts, _)| dts).collect(), video.is_some())
+    } else if bytes.starts_with(b"ID3") {
+        let frames = packed_frames(swarmcast_proto::Instant::ZERO, bytes).into_iter().flatten();
+        let times = frames.filter_map(|it| match it {
+            Elementary::Audio(_, frame) => Some(frame.dts),
+            _ => None,
+        });
+        (times.collect(), false)
+    } else if boxes::find(bytes, &[b"moof"]).is_some() {
+        let (mut framer, mut samples) = (mp4::Framer::default(), Vec::new());
+        [init, bytes].iter().for_each(|it| framer.push(it));
+        while let Some(unit) = framer.next_unit() {
+            samples.extend(if let Unit::Chunk(it) = unit { it.samples } else { Vec::new() });
+        }
+        let kind = framer.init.map(|it| it.leading_kind());
+        let times = samples.iter().filter(|it| Some(it.kind) == kind).map(|it| it.dts);
+        (times.collect(), kind == Some(mp4::Kind::Video))
+    } else {
+        Default::default()
+    }
+}
+
 impl Span {
-    fn of(times: impl Iterator<Item = i64>, is_video: bool) -> Option<Self> {
-        let frames = times.map(MediaTime::from_ticks);
+    fn of(times: Vec<i64>, is_video: bool) -> Option<Self> {
+        let frames = times.into_iter().map(MediaTime::from_ticks);
         frames.map(|it| Self { first: it, last: it, step: 0, is_video }).reduce(Self::and)
     }
 
@@ -85,6 +91,12 @@ impl Span {
         let own_steps = Some(self.step.max(next.step)).filter(|_| next.step > 0);
         let step = own_steps.unwrap_or(self.step.max(next.first.ticks_after(self.last)));
         Self { last: next.last, step, ..self }
+    }
+
+    /// On a clock that is so many `ticks` behind its own.
+    pub(super) fn less(self, ticks: i64) -> Self {
+        let [first, last] = [self.first, self.last].map(|it| it.ticks() - ticks);
+        Self { first: MediaTime::from_ticks(first), last: MediaTime::from_ticks(last), ..self }
     }
 
     /// Whether it surely plays for less than this.

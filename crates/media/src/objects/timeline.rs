@@ -1,22 +1,17 @@
 //! Puts a rendition's saved segments in order, each once. See journal 4100.
 //!
 //! A segment is a copy only if it has equal bytes at the same place. That is the same number in two
-//! listings of one playlist, or else the same timestamps at about the same date.
+//! listings of one playlist, or else the same timestamps once two playlists have been put on one clock.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::jumps::{Jump, Placed, jumps, place};
+use super::jumps::{Jump, jumps};
 use super::label::Label;
+use super::leads::Leads;
 use super::listings::{Entry, Listing, Listings, Segment};
+use super::placed::{Placed, place};
 use super::span::Span;
-use crate::frame::millis;
-
-/// Two packagers list one moment within this of each other. Beyond it, timestamps are not compared.
-const MAX_LAG: Duration = Duration::from_secs(60);
-const MAX_LAG_TICKS: i64 = millis(MAX_LAG.as_millis() as i64);
-/// Numbers that are this close are taken to be of one count, but only to order what timestamps cannot.
-const NEAR_NUMBERS: u64 = 10;
 
 /// The order in which to read one rendition's saved entries.
 #[derive(Default)]
@@ -46,18 +41,22 @@ impl Listings {
     pub fn finish(mut self) -> Timeline {
         self.push(&[], true);
         let mut timeline = Timeline { order: self.order, ..Timeline::default() };
+        let mut leads = Leads::default();
         for listings in self.tracks.into_values() {
             let (mut line, mut others, mut lost) = (Vec::new(), Vec::new(), Vec::new());
-            for mut playlist in playlists(listings) {
+            for (nth, mut playlist) in playlists(listings).into_iter().enumerate() {
                 others.extend(playlist.values_mut().flat_map(Segment::take_rivals));
                 let first = playlist.values().next().map(Segment::label);
-                let placed = place(playlist);
+                let mut placed = place(playlist, nth);
                 lost.extend(first.filter(|_| placed.is_empty()));
-                line = weave(line, placed, &mut others);
+                match leads.tie(&line, &mut placed) {
+                    true => weave(&mut line, placed, &mut others),
+                    false => line.extend(placed),
+                }
             }
             // A playlist of which nothing came is made up for only by what came later.
             lost.retain(|label| line.iter().all(|it| it.segment.date() < label.date));
-            timeline.jumps.extend(jumps(&line).into_iter().chain(lost.first().map(Jump::hole_at)));
+            timeline.jumps.extend(jumps(&line).into_iter().chain(lost.first().map(Jump::gap_at)));
             timeline.steps.extend(steps(line.iter().map(|it| &it.segment)));
             timeline.others.extend(steps(others.iter()));
         }
@@ -123,15 +122,8 @@ fn is_same_playlist(earlier: &Listing, later: &Listing) -> bool {
 
 /// Adds another playlist's segments to a `line`. Where both have the same timestamps, one has to give
 /// way, and goes to the `others` unless it is a copy.
-fn weave(mut line: Vec<Placed>, playlist: Vec<Placed>, others: &mut Vec<Segment>) -> Vec<Placed> {
+fn weave(line: &mut Vec<Placed>, playlist: Vec<Placed>, others: &mut Vec<Segment>) {
     let date = |it: &Placed| it.segment.date();
-    // A packager that has started again lists nothing old, whatever its timestamps are.
-    let is_later = playlist.iter().map(date).min() > line.iter().map(date).max();
-    if is_later || !playlist.iter().any(|new| line.iter().any(|old| old.spans_with(new).is_some()))
-    {
-        line.extend(playlist);
-        return line;
-    }
     // A slate that loops has many copies, and only the nearest can be at the same place.
     let nearest_copy = playlist.first().and_then(|first| {
         let is_copy =
@@ -140,75 +132,33 @@ fn weave(mut line: Vec<Placed>, playlist: Vec<Placed>, others: &mut Vec<Segment>
         copies.min_by_key(|&nth| date(&line[nth]).abs_diff(date(first)))
     });
     let mut at = nearest_copy.unwrap_or(0);
-    for new in playlist {
+    for mut new in playlist {
         at += line[at..].iter().take_while(|old| old.comes_before(&new)).count();
-        let unbroken = line[at..]
-            .chunk_by(|old, next| next.is_rival_of(&new) && old.segment.runs_into(&next.segment));
+        let unbroken =
+            line[at..].chunk_by(|old, next| next.is_rival_of(&new) && old.runs_into(next));
         let count = unbroken.take(1).find(|it| it[0].is_rival_of(&new)).map_or(0, <[_]>::len);
         let rivals = &line[at..at + count];
-        let all = rivals.iter().filter_map(|it| it.segment.span()).reduce(Span::and);
+        let all = rivals.iter().filter_map(Placed::span).reduce(Span::and);
         let is_flawed = |it: &Placed| it.segment.lacks_a_part() || !it.segment.is_whole();
         if new.is_within(all) && (is_flawed(&new) || !rivals.iter().any(is_flawed)) {
             let is_copy = rivals.iter().any(|it| new.is_copy_of(it));
             // The last may reach into the next of this playlist.
-            let reach = rivals[0].segment.span().zip(new.segment.span()).map(|it| it.0.and(it.1));
-            at += rivals.iter().filter(|it| it.is_within(reach)).count();
+            let reach = rivals[0].span().zip(new.span()).map(|it| it.0.and(it.1));
+            let passed = rivals.iter().filter(|it| it.is_within(reach)).count();
+            line[at..at + count].iter_mut().for_each(|it| it.stand_for(&new, new.is_tied));
+            at += passed;
             others.extend((!is_copy).then_some(new.segment));
         } else {
-            let span = new.segment.span();
+            let span = new.span();
             let first = rivals.first().filter(|it| !it.is_within(span));
             let spans = first.and_then(|it| it.spans_with(&new));
             let place = at + usize::from(spans.is_some_and(|(old, new)| old.starts_after(new) < 0));
+            rivals.iter().for_each(|it| new.stand_for(it, new.is_tied));
             let beaten = line.extract_if(at..at + count, |it| it.is_within(span));
             others.extend(beaten.filter(|it| !it.is_copy_of(&new)).map(|it| it.segment));
             line.insert(place, new);
             at = place + 1;
         }
-    }
-    line
-}
-
-impl Segment {
-    /// The timestamps of both, if those may be by one clock.
-    fn spans_with(&self, other: &Self) -> Option<(Span, Span)> {
-        let is_near = self.date().abs_diff(other.date()) < MAX_LAG;
-        let spans = is_near.then(|| self.span().zip(other.span()))?;
-        spans.filter(|(own, others)| own.starts_after(*others).abs() < MAX_LAG_TICKS)
-    }
-
-    fn runs_into(&self, next: &Self) -> bool {
-        self.spans_with(next).is_some_and(|(own, next)| own.jump_to(next).is_none())
-    }
-}
-
-impl Placed {
-    fn spans_with(&self, other: &Self) -> Option<(Span, Span)> {
-        self.segment.spans_with(&other.segment)
-    }
-
-    fn comes_before(&self, other: &Self) -> bool {
-        let numbers = [self, other].map(|it| it.segment.label().sequence);
-        // A stale playlist's dates are late, so near numbers are the better guess.
-        let by_listing = || match numbers[0].abs_diff(numbers[1]) {
-            1..=NEAR_NUMBERS => numbers[0] < numbers[1],
-            _ => self.segment.date() <= other.segment.date(),
-        };
-        self.spans_with(other).map_or_else(by_listing, |(own, others)| own.is_before(others))
-    }
-
-    fn is_rival_of(&self, other: &Self) -> bool {
-        self.spans_with(other).is_some_and(|(own, it)| !own.is_before(it) && !it.is_before(own))
-    }
-
-    fn is_within(&self, span: Option<Span>) -> bool {
-        self.segment.span().zip(span).is_some_and(|(own, span)| own.is_within(span))
-    }
-
-    /// Given that they are rivals. Parts stand only for a segment that never came whole.
-    fn is_copy_of(&self, other: &Self) -> bool {
-        let (own, others) = (self.segment.label(), other.segment.label());
-        self.segment.shares_bytes_with(&other.segment)
-            || (own.part > 0 && own.sequence == others.sequence)
     }
 }
 

@@ -227,7 +227,7 @@ fn a_segment_that_was_noted_as_missing_is_named_unless_it_comes_later() {
     let start = [saved(&track, 0..1), of_kind(2, label(1), &[])].concat();
     assert_eq!(exported_sessions(&[[start.clone(), saved(&track, 1..4)].concat()]), (100, vec![]));
     let (pictures, said) = exported_sessions(&[[start, saved(&track, 2..4)].concat()]);
-    assert!(pictures == 75 && said[0].contains("is_hole: true"), "{pictures} {said:?}");
+    assert!(pictures == 75 && said[0].contains("kind: Gap"), "{pictures} {said:?}");
 }
 
 #[test]

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use swarmcast_media::objects::{Label, Listings, Object};
-use swarmcast_media::ts::samples::{VIDEO_PID, pes};
+use swarmcast_media::objects::{JumpKind, Label, Listings, Object};
+use swarmcast_media::ts::samples::{H264, VIDEO_PID, pes, tables};
 use swarmcast_proto::TimeDelta;
 
 use super::download::digest_of;
@@ -21,9 +21,13 @@ fn film(name: char, clips: Range<u64>) -> Vec<Clip> {
     clips.map(|it| (name, it)).collect()
 }
 
-fn bytes_of((name, nth): Clip) -> Vec<u8> {
-    let times = (50 * nth..50 * (nth + 1)).map(|it| 3_600 * it);
-    times.flat_map(|it| pes(VIDEO_PID, true, Some((it, it)), &[name as u8])).collect()
+/// With timestamps that are so many seconds ahead. The film `r` can be read picture by picture.
+fn bytes_of((name, nth): Clip, lead_s: u64) -> Vec<u8> {
+    let pictures = (50 * nth..50 * (nth + 1)).flat_map(|picture| {
+        let time = 3_600 * picture + 90_000 * lead_s;
+        pes(VIDEO_PID, true, Some((time, time)), format!("{name}{picture}").as_bytes())
+    });
+    pictures.chain(tables(&[(H264, VIDEO_PID)]).into_iter().filter(|_| name == 'r')).collect()
 }
 
 /// From the second `from`, it lists one of its `clips` every 2 s, named by its number.
@@ -34,10 +38,12 @@ struct Packager {
     clips: Vec<Clip>,
     /// How many more it has made than that explains.
     ahead: u64,
+    /// What it adds to their timestamps.
+    lead_s: u64,
 }
 
 fn packager(from: u64, clips: Vec<Clip>) -> Packager {
-    Packager { from, first_number: 0, clips, ahead: 0 }
+    Packager { from, first_number: 0, clips, ahead: 0, lead_s: 0 }
 }
 
 /// Each fault lasts for some seconds.
@@ -61,7 +67,9 @@ struct Export {
     clips: Vec<Clip>,
     others: Vec<Clip>,
     holes: usize,
-    other_jumps: usize,
+    /// Places at which video is said to be perhaps missing.
+    doubts: usize,
+    splices: usize,
 }
 
 fn is_in(spans: &[Range<u64>], ms: u64) -> bool {
@@ -107,7 +115,8 @@ impl Site {
         let nth = entry.sequence.wrapping_sub(packager.first_number) as usize;
         let clip = packager.clips[..halves.div_ceil(2)].get(nth);
         let is_refused = is_in(&self.refuses_all, ms) || is_in(&self.refuses_media, ms);
-        let mut bytes = bytes_of(*clip.filter(|_| !is_refused).ok_or(FetchError::Timeout)?);
+        let mut bytes =
+            bytes_of(*clip.filter(|_| !is_refused).ok_or(FetchError::Timeout)?, packager.lead_s);
         if let Some(nth) = entry.part.checked_sub(1) {
             bytes = bytes.chunks(bytes.len() / 2).nth(nth as usize).unwrap().into();
         }
@@ -165,8 +174,9 @@ impl Site {
         let mut listings = Listings::default();
         saved.iter().for_each(|(label, bytes)| listings.push(&label.write(&[], bytes), true));
         let timeline = listings.finish();
-        let all = self.packagers.iter().flat_map(|it| &it.clips);
-        let clips = Vec::from_iter(all.map(|&it| (it, bytes_of(it))));
+        let all =
+            self.packagers.iter().flat_map(|it| it.clips.iter().map(|&clip| (clip, it.lead_s)));
+        let clips = Vec::from_iter(all.map(|(it, lead_s)| (it, bytes_of(it, lead_s))));
         let bytes = BTreeMap::from_iter(saved.iter().filter(|it| !it.1.is_empty()).cloned());
         let clips_of = |labels: Vec<Label>| {
             let is_next_part = |it: &Label, next: &Label| {
@@ -180,12 +190,13 @@ impl Site {
                 (if *whole == got { *name } else { name.to_ascii_uppercase() }, *nth)
             }))
         };
-        let holes = timeline.jumps.iter().filter(|it| it.is_hole).count();
+        let count = |kind| timeline.jumps.iter().filter(|it| it.kind == kind).count();
         Export {
             clips: clips_of(timeline.labels()),
             others: clips_of(timeline.others().map(|it| it.labels()).unwrap_or_default()),
-            holes,
-            other_jumps: timeline.jumps.len() - holes,
+            holes: count(JumpKind::Gap),
+            doubts: count(JumpKind::Short) + count(JumpKind::Seam),
+            splices: count(JumpKind::Splice),
         }
     }
 }
@@ -206,7 +217,7 @@ fn each_segment_is_fetched_and_saved_once_and_a_short_outage_costs_one_more_down
 fn a_segment_that_is_its_parts_is_not_saved_again() {
     let site = Site { has_parts: true, ..Site::of(vec![packager(0, film('m', 0..10))]) };
     let bytes: usize = site.follow(20).0.iter().map(|it| it.1.len()).sum();
-    assert!(bytes <= 21 * bytes_of(('m', 0)).len() / 2, "only the first may come twice");
+    assert!(bytes <= 21 * bytes_of(('m', 0), 0).len() / 2, "only the first may come twice");
     assert_eq!(site.export(20), whole(film('m', 0..10)));
 }
 
@@ -241,7 +252,7 @@ fn a_packager_that_starts_again_with_the_same_names_and_timestamps_goes_on_in_th
         }
         for export in sites.iter().map(|it| it.export(45)) {
             assert_eq!((export.clips, export.others), ([&old[..], &new].concat(), vec![]));
-            assert_eq!(export.holes + export.other_jumps, 1);
+            assert_eq!(export.holes + export.doubts + export.splices, 1);
         }
     }
 }
@@ -254,8 +265,40 @@ fn another_packagers_segments_of_the_same_moments_are_kept_apart_unless_they_are
             let site = Site::of(vec![packager(0, film('m', 0..15)), second]);
             let export = Site { refuses_all: vec![15..21], ..site }.export(35);
             let clips = [film('m', 0..8), film(name, 8..15)].concat();
-            assert_eq!(export, Export { clips, others: others.clone(), ..Export::default() });
+            let doubts = usize::from(name == 'o');
+            assert_eq!(export, Export { others: others.clone(), doubts, ..whole(clips) });
         }
+    }
+}
+
+#[test]
+fn a_packager_with_other_timestamps_is_lined_up_by_equal_pictures_or_else_follows_whole() {
+    for (lead_s, first_number) in [(0, 500), (90, 0), (97, 1), (101, 3), (110, 500), (5_000, 0)] {
+        let export = |name| {
+            let first = Packager { lead_s: 100, ..packager(0, film('r', 0..15)) };
+            let second =
+                Packager { first_number, lead_s, ahead: 10, ..packager(20, film(name, 0..15)) };
+            Site { refuses_all: vec![15..21], ..Site::of(vec![first, second]) }.export(35)
+        };
+        assert_eq!(export('r'), Export { others: film('r', 0..8), ..whole(film('r', 0..15)) });
+        let unlike = export('o');
+        assert_eq!((unlike.holes, unlike.doubts), (0, 1), "{lead_s}: {unlike:?}");
+        if lead_s.abs_diff(100) > 3 {
+            assert_eq!(unlike.clips, [film('r', 0..8), film('o', 0..15)].concat());
+        }
+    }
+}
+
+#[test]
+fn a_packager_with_other_numbers_that_takes_over_at_a_splice_leaves_no_gap() {
+    let clips = [film('m', 100..103), film('a', 0..2), film('m', 103..110)].concat();
+    for (first_number, window) in
+        [(1, None), (2, Some(3)), (500, None), (1, Some(1)), (500, Some(1))]
+    {
+        let second = Packager { first_number, ahead: 5, ..packager(10, clips.clone()) };
+        let site = Site { window, ..Site::of(vec![packager(0, clips.clone()), second]) };
+        let export = Site { refuses_all: vec![9..11], ..site.clone() }.export(30);
+        assert_eq!((&export.clips, export.holes), (&clips, 0), "{site:?}");
     }
 }
 
@@ -273,7 +316,7 @@ fn what_has_left_the_playlist_or_never_comes_is_named() {
 fn a_folder_of_release_0_6_is_read_in_order_though_its_packager_started_again() {
     let site = Site::of(vec![packager(0, film('m', 0..8))]);
     let entry = |&(nth, has_bytes): &(u64, bool)| {
-        let bytes = if has_bytes { bytes_of(('m', nth)) } else { vec![] };
+        let bytes = if has_bytes { bytes_of(('m', nth), 0) } else { vec![] };
         let digest = if has_bytes { nth + 2 } else { 0 };
         let (sequence, date) = (nth % 5, Duration::from_secs(2 * nth));
         (Label { sequence, date, digest, ends_segment: true, ..Label::default() }, bytes)
@@ -318,7 +361,10 @@ fn under_random_faults_nothing_is_lost_in_silence_and_hardly_any_export_repeats_
             || came_whole.iter().all(|clip| rest.any(|it| it == *clip));
         let lacks_any = clips.iter().any(|it| !came_whole.contains(&it));
         let has_cut_copy = came_whole.len() < export.clips.len();
-        assert!(!lacks_any || export.holes > 0, "seed {seed}: {site:?} gives {export:?}");
+        assert!(
+            !lacks_any || export.holes + export.doubts > 0,
+            "seed {seed}: {site:?} gives {export:?}"
+        );
         assert!(
             site.window.is_some() || export.clips == clips,
             "seed {seed}: {site:?} gives {export:?}"
