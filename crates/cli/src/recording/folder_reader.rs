@@ -68,6 +68,7 @@ pub fn read(
         log: LogPlace::default(),
         sessions: Sessions::default(),
         open: None,
+        sent_as: None,
     };
     match choice {
         Choice::Input(rendition, _) | Choice::Rendition(rendition) if folder.copied.is_some() => {
@@ -118,6 +119,8 @@ struct FolderReader<'a, V> {
     log: LogPlace,
     sessions: Sessions,
     open: Option<OpenSession>,
+    /// The run that the origin was broadcasting when it saved what is being read.
+    sent_as: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -171,6 +174,9 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
         let (mut own_start, mut others_start) = (None, None);
         replay_input(self.data, |finding| {
             self.losses.extend(losses_in(&finding));
+            if let InputFinding::SentAs(SentAs { run, .. }) = finding {
+                self.sent_as = Some(run);
+            }
             if let InputFinding::SentAs(SentAs { run, is_partial }) = finding
                 && !self.covered.contains_key(&run)
             {
@@ -188,7 +194,10 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
                 others_start = others_start.or(Some(start).filter(|&it| Some(it) > own_start));
                 return Ok(());
             }
-            own_start = Some(start);
+            if own_start.replace(start).is_some_and(|it| it != start) {
+                self.end_take()?;
+                self.sent_as = None;
+            }
             if let Some(from) = others_start.take() {
                 self.uncover(from..start, &segments, &mut uncovered);
             }
@@ -327,7 +336,10 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     fn feed(&mut self, read: Option<(Instant, &[u8])>) -> Result<()> {
         let Some(open) = &mut self.open else { return Ok(()) };
         match open.reader.as_mut().map_or(Ok(Vec::new()), |it| it.push(read)) {
-            Ok(slices) => return slices.into_iter().try_for_each(&mut self.visit),
+            Ok(slices) => {
+                let sent_as = self.sent_as;
+                return slices.into_iter().try_for_each(|it| (self.visit)(Slice { sent_as, ..it }));
+            }
             // It ended before its first keyframe.
             Err(error) if error.downcast_ref() == Some(&InputError::NoStart) => {}
             Err(error) => {

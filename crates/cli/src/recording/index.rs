@@ -9,7 +9,7 @@ use swarmcast_media::{
     Container, DigestReader, GroupSound, Keyframe, KeyframeReader, MediaTime, Part, PictureDigest,
     PictureTime, SoundReader,
 };
-use swarmcast_proto::{GenerationId, Instant, TimeDelta};
+use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 use swarmcast_server::log::Logs;
 
 use super::folder_reader::Choice;
@@ -65,6 +65,8 @@ pub struct Group {
     pub pictures: Vec<PictureDigest>,
     /// In the log, the one that it begins with.
     pub generation: Option<GenerationId>,
+    /// The run in which its origin was on air by its end.
+    pub sent_as: Option<Epoch>,
     /// Where it comes among the groups that two folders have only in their logs.
     pub place: usize,
     /// When the longest wait for its next bytes began, and how long that was.
@@ -136,6 +138,7 @@ pub fn index(
         }
         group.sound = group.sound.or_else(|| short_hash(&sounds.first_in(part)?));
         (group.end, group.length) = (part.came + duration, start + duration - began);
+        group.sent_as = slice.sent_as.or(group.sent_as);
         group.frames += part.frames;
         group.bytes += part.bytes.len();
         digests.push(part);
@@ -178,6 +181,7 @@ impl Group {
             bytes: 0,
             pictures: Vec::new(),
             generation: None,
+            sent_as: None,
             place: 0,
             longest_wait: (id.came, TimeDelta::ZERO),
             has_jump: false,

@@ -37,6 +37,8 @@ pub struct Slice {
     pub is_lone_sound: bool,
     /// If it is its take's last: what was saved of that take, and is in no slice.
     pub omissions: Vec<Omission>,
+    /// The run in which its origin broadcast it. `None` if that stood by.
+    pub sent_as: Option<Epoch>,
     /// If it is a generation of the log.
     pub manifest: Option<Manifest>,
 }
@@ -49,6 +51,7 @@ impl Slice {
             is_damaged: false,
             is_lone_sound: false,
             omissions: Vec::new(),
+            sent_as: if let Take::Sent(run) = take { Some(run) } else { None },
             manifest: None,
         }
     }

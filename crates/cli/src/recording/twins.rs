@@ -247,7 +247,7 @@ fn surest_likeness(
     likely.retain(|it| {
         seen.insert(it.family(first, second)) && {
             let overlap = it.overlap(first, second);
-            overlap.lies_within(within) && !overlap.diverges()
+            overlap.lies_within(within) && !overlap.is_unsound()
         }
     });
     let surest = likely.into_iter().min_by_key(|it| !it.overlap(first, second).has_same_sound())?;
@@ -276,7 +276,7 @@ fn twins(first: &[Group], second: &[Group], share_sound: bool) -> Vec<(usize, us
         }
         let overlap = it.overlap(first, second);
         let needs_sound = it.is_still && share_sound;
-        if !overlap.diverges() && (!needs_sound || overlap.has_same_sound()) {
+        if !overlap.is_unsound() && (!needs_sound || overlap.has_same_sound()) {
             let next = |&places: &_| next_twins(first, second, places);
             let last = twins.last().copied();
             let is_taken =

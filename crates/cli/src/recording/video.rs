@@ -100,7 +100,10 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<'_, V> {
         self.omissions.extend(omissions.drain(..).map(|it| (dated, it)));
         let Some(segments) = &mut self.segments else { return (self.visit)(slice) };
         let parts = segments.push(part.came, &part.bytes, part.keyframe);
-        parts.into_iter().try_for_each(|part| (self.visit)(Slice::new(dated.0, part)))
+        let sent_as = slice.sent_as;
+        parts
+            .into_iter()
+            .try_for_each(|it| (self.visit)(Slice { sent_as, ..Slice::new(dated.0, it) }))
     }
 
     fn end_take(&mut self) -> Result<()> {

@@ -126,6 +126,24 @@ fn each_folder_may_have_only_one_showing_of_an_advert() {
 }
 
 #[test]
+fn an_advert_that_each_origin_broadcast_at_another_time_is_kept_twice_whatever_its_timestamps() {
+    let on_air = |mut groups: Vec<Group>, count, from| {
+        let sent = groups.iter_mut().filter(|it| it.id.nth >= from);
+        sent.for_each(|it| it.sent_as = Some(Epoch { count, ..Epoch::default() }));
+        groups
+    };
+    let first = || on_air(take(0, 0..13, 0, |it| it), 1, 0);
+    for later_ms in [8_000, 60_000, 3_600_000] {
+        let second = |start| on_air(take(1, start..30, later_ms, |it| it), 2, 13);
+        assert_numbers(&[files(first(), second(10)).concat()], &[&[0..13, 10..30]]);
+        // One that stood by until the other died has a wrong clock.
+        assert_whole(&files(first(), second(5)), 30);
+    }
+    // Parted origins are both on air, at one time.
+    assert_whole(&files(first(), on_air(take(1, 10..30, 3_000, |it| it), 2, 0)), 30);
+}
+
+#[test]
 fn a_slate_does_not_hide_that_the_clocks_differ() {
     let pictures: [fn(u32) -> u32; 2] =
         [|it| if it < 30 { it % 2 } else { it }, |it| if it < 20 { it + 2 } else { it % 2 }];
