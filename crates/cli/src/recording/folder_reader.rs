@@ -29,8 +29,6 @@ const USUAL_LAG: TimeDelta = TimeDelta::secs(3);
 pub const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
 pub const TRY_THE_LOG: &str =
     "The log may have video that the saved input lacks: export that with --rendition 0.";
-const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
-    --rendition, and no `rendition` in the configuration file.";
 const ONLY_IN_THE_LOG: &str =
     "Any --subtitles are in the log only: export that with --rendition 0.";
 
@@ -48,6 +46,8 @@ pub struct Notes {
     pub losses: BTreeSet<String>,
     /// Where each run or session stops, unless there is just one, which is whole.
     pub breaks: Vec<String>,
+    /// More is lost than the end of a picture.
+    pub has_lost_video: bool,
 }
 
 /// Shows `visit` each slice in turn, until it fails.
@@ -79,21 +79,17 @@ pub fn read(
             Some(lane) => reader.read_lane(lane, input | Session::OFF_AIR, format)?,
             None => reader.read_all(input, format)?,
         },
-        Choice::Rendition(rendition) => {
-            reader.read_log(0..u64::MAX, rendition)?;
-            if !reader.losses.is_empty() && !Cover::with_input_in(data, &[]).is_empty() {
-                reader.losses.insert(TRY_THE_INPUT.into());
-            }
-        }
+        Choice::Rendition(rendition) => reader.read_log(0..u64::MAX, rendition)?,
     }
     reader.end_run()?;
-    reader.losses.extend(reader.log.end.notes.iter().map(|&it| it.into()));
-    let FolderReader { losses, log: LogPlace { runs, .. }, sessions, .. } = reader;
+    let FolderReader { mut losses, log: LogPlace { runs, end, .. }, sessions, .. } = reader;
+    let has_lost_video = !losses.is_empty();
+    losses.extend(end.notes.iter().map(|&it| it.into()));
     let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
     if breaks.len() == 1 && sessions.have_no_break() && runs.have_no_break() {
         breaks.clear();
     }
-    Ok(Notes { losses, breaks })
+    Ok(Notes { losses, breaks, has_lost_video })
 }
 
 /// Sentences for what a `finding` shows to be missing from the saved input.

@@ -8,12 +8,16 @@ use anyhow::Result;
 use swarmcast_media::Omission;
 use swarmcast_media::objects::{Label, RecordingReader, Timeline};
 use swarmcast_proto::Instant;
+use swarmcast_server::log::input::Cover;
 
 use super::folder_reader::{self, Choice, Notes, TRY_THE_LOG};
 use super::hls_input::{self, HAS_OTHERS};
 use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::take_reader::NOT_COPIED;
+
+const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
+    --rendition, and no `rendition` in the configuration file.";
 
 /// What the reader of an export should know about a folder.
 pub struct Account {
@@ -48,6 +52,12 @@ pub fn read(
     if let Some(timeline) = &reader.timeline {
         notes.losses.extend(hls_input::describe_jumps(timeline));
         notes.losses.extend(timeline.others().map(|_| HAS_OTHERS.into()));
+    }
+    if matches!(choice, Choice::Rendition(_))
+        && (notes.has_lost_video || !reader.omissions.is_empty())
+        && !Cover::with_input_in(&folder.path, &[]).is_empty()
+    {
+        notes.losses.insert(TRY_THE_INPUT.into());
     }
     let mut short_takes = Vec::new();
     for ((take, began), omission) in reader.omissions {
