@@ -48,7 +48,7 @@ test:
 # It goes on after a failure, and names those that failed last.
 .PHONY: test-all slow-test
 ALL_CHECKS := test slow-test cases soak everyday paired audit promises saturday obs-test crowd match browser-lines fuzz \
-	docs 'dist dist-test' upgrade-test 'upgrade-test BASE=545eb595'
+	android-test docs 'dist dist-test' upgrade-test 'upgrade-test BASE=545eb595'
 test-all:
 	@for check in $(ALL_CHECKS); do $(MAKE) $$check || failed="$$failed, $$check"; done; \
 	test -z "$$failed" || { echo "These failed$$(echo "$$failed" | sed s/,/:/)"; exit 1; }
@@ -124,6 +124,16 @@ kotlin-test: bindings
 	@scripts/setup.sh ffmpeg
 	$(CARGO) test --workspace --locked --test processes -- --ignored kotlin::a_
 
+# The Android library's classes and its example, in target/android. It fetches 600 MB, so `make test` leaves it out.
+.PHONY: android android-test
+android: bindings
+	scripts/android.sh
+
+# Real ExoPlayer plays, under Robolectric.
+android-test: android
+	@scripts/setup.sh ffmpeg
+	$(CARGO) test --workspace --locked --test processes -- --ignored android::
+
 # The Swift package, in target/swift. It needs a Mac.
 swift:
 	scripts/swift.sh
@@ -131,7 +141,7 @@ swift:
 # make dist [PLATFORMS="linux-x86_64 ..."]: all that a release publishes, in dist/.
 .PHONY: dist dist-test
 dist: web
-	@scripts/setup.sh cross kotlin
+	@scripts/setup.sh android cross kotlin
 	@. scripts/rust-path.sh && scripts/dist.py $(PLATFORMS)
 
 # Plays from what `make dist` made: under Wine, under QEMU, on a bare Debian, and in Chromium. It needs root.

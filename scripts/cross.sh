@@ -11,7 +11,7 @@ shift
 PATH=$PWD/target/tools/bin:$PATH
 case $target in
 # Zig links against an old glibc, so that one program runs on Debian 10, RHEL 8 and everything since.
-*-linux-gnu) command=(zigbuild --target "$target.2.28") ;;
+*-linux-gnu*) command=(zigbuild --target "$target.2.28") ;;
 *-apple-darwin) command=(zigbuild --target "$target") ;;
 *) command=(build --target "$target") ;;
 esac

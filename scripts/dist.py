@@ -21,6 +21,7 @@ VERSION = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package
 PLATFORMS = {
     "linux-x86_64": ("x86_64-unknown-linux-gnu", "linux-x86-64", "amd64"),
     "linux-arm64": ("aarch64-unknown-linux-gnu", "linux-aarch64", "arm64"),
+    "linux-armv7": ("armv7-unknown-linux-gnueabihf", "linux-arm", None),
     "windows-x86_64": ("x86_64-pc-windows-gnu", "win32-x86-64", None),
     "macos-arm64": ("aarch64-apple-darwin", "darwin-aarch64", None),
     "macos-x86_64": ("x86_64-apple-darwin", "darwin-x86-64", None),
@@ -31,7 +32,7 @@ FILE_NAMES = {
     "windows": ("swarmcast.exe", "swarmcast_ffi.dll"),
     "macos": ("swarmcast", "libswarmcast_ffi.dylib"),
 }
-ANDROID = {"arm64-v8a": "aarch64-linux-android", "x86_64": "x86_64-linux-android"}
+ANDROID = {"armeabi-v7a": "armv7-linux-androideabi", "arm64-v8a": "aarch64-linux-android", "x86_64": "x86_64-linux-android"}
 COMPLETIONS = {"bash": "swarmcast", "zsh": "_swarmcast", "fish": "swarmcast.fish", "powershell": "swarmcast.ps1"}
 DEBIAN_COMPLETIONS = {
     "bash": "bash-completion/completions",
@@ -40,8 +41,9 @@ DEBIAN_COMPLETIONS = {
 }
 
 
-# The lab needs Unix. These are the scenarios that a broadcaster might start from.
+# The lab needs Unix and 64 bits. These are the scenarios that a broadcaster might start from.
 LAB = "swarmcast-lab"
+WITHOUT_LAB = ("windows-x86_64", "linux-armv7")
 SCENARIOS = sorted((ROOT / "scenarios").glob("*.toml"))
 # The rest of deploy/ builds from the source.
 DEPLOY = ("kubernetes", "monitoring", "nginx", "swarmcast-limit-replies", "swarmcast.toml", "systemd")
@@ -142,25 +144,34 @@ def debian_package(architecture, program, lab, texts, notices):
     run("dpkg-deb", "--root-owner-group", "-Zxz", "--build", root, DIST / f"swarmcast_{VERSION}_{architecture}.deb")
 
 
-def android_libraries(folder):
-    """Needs Google's NDK, which no distribution packages."""
-    tools = next(Path(os.environ["ANDROID_NDK_HOME"]).glob("toolchains/llvm/prebuilt/*/bin"))
-    for abi, target in ANDROID.items():
-        clang, key = tools / f"{target}24-clang", target.replace("-", "_")
-        variables = {f"CC_{key}": clang, f"AR_{key}": tools / "llvm-ar", f"CARGO_TARGET_{key.upper()}_LINKER": clang}
-        run("scripts/cross.sh", target, "--profile=dist", "-p", "swarmcast-ffi", **variables)
-        put(folder / abi / "libswarmcast_ffi.so", ROOT / "target" / target / "dist/libswarmcast_ffi.so")
+def android_library(folder):
+    """Writes the AAR, and leaves its guide and example in `folder`."""
+    run("scripts/android.sh")
+    built, aar = ROOT / "target/android", STAGE / "aar"
+    put(aar / "classes.jar", built / "classes.jar")
+    put(aar / "R.txt", "")
+    for name in ("AndroidManifest.xml", "proguard.txt"):
+        put(aar / name, ROOT / "bindings/android" / name)
+    for abi in ANDROID:
+        put(aar / "jni" / abi / "libswarmcast_ffi.so", built / "jni" / abi / "libswarmcast_ffi.so")
+    unwinder = next((ROOT / "target/tools").glob("lib/*/site-packages/ziglang/lib/libunwind/LICENSE.TXT"))
+    notices = crate_notices(["swarmcast-ffi"], ANDROID.values()) + f"==== LLVM libunwind ====\n\n{unwinder.read_text()}"
+    put_licences(aar / "META-INF", notices)
+    Path(shutil.make_archive(aar, "zip", aar)).rename(DIST / f"swarmcast-{VERSION}.aar")
+    shutil.copytree(aar / "jni", folder / "jniLibs")
+    put(folder / "android/README.md", ROOT / "bindings/android/README.md")
+    shutil.copytree(ROOT / "bindings/android/example", folder / "android/example")
 
 
-def kotlin_archive(targets):
+def kotlin_archive(targets, has_android):
     run("scripts/bindings.sh", NATIVES=STAGE / "natives")
     folder = STAGE / f"swarmcast-{VERSION}-kotlin"
     shutil.copytree(ROOT / "bindings/kotlin", folder, ignore=shutil.ignore_patterns("target"))
     (folder / "pom.xml").unlink()
     shutil.copytree(ROOT / "target/bindings/kotlin", folder / "src/kotlin")
     put(folder / "swarmcast.jar", ROOT / "target/bindings/jar/swarmcast.jar")
-    if "ANDROID_NDK_HOME" in os.environ:
-        android_libraries(folder / "jniLibs")
+    if has_android:
+        android_library(folder)
     put_licences(folder, crate_notices(["swarmcast-ffi"], targets))
     pack(folder, as_zip=True)
 
@@ -183,35 +194,38 @@ def build(name):
     print(f"Building for {name}.\n", end="", flush=True)
     cross = ("scripts/cross.sh", target, "--quiet", "--profile=dist", f"--target-dir={folder}")
     run(*cross, "-p", "swarmcast", "-p", "swarmcast-ffi", SWARMCAST_PAGE=ROOT / "web/dist")
-    if not name.startswith("windows"):
+    if name not in WITHOUT_LAB:
         # On its own, or the simulator's features would be compiled into the program too.
         run(*cross, "-p", LAB)
     return folder / target / "dist"
 
 
 def main(names):
-    if unknown := set(names) - PLATFORMS.keys():
-        sys.exit(f"error: there is no platform {min(unknown)}; choose among {', '.join(PLATFORMS)}")
+    if unknown := set(names) - {*PLATFORMS, "android"}:
+        sys.exit(f"error: there is no platform {min(unknown)}; choose among {', '.join(PLATFORMS)}, android")
     os.umask(0o022)
     for folder in (DIST, STAGE):
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
     # This machine's program goes first, because it writes the manual and the completions for all.
-    names, texts = list(dict.fromkeys([HOST, *(names or PLATFORMS)])), {}
+    abis = ANDROID if "android" in names or not names else {}
+    names, texts = [it for it in dict.fromkeys([HOST, *(names or PLATFORMS)]) if it != "android"], {}
     # Most of a build's time goes to optimising at link time, on one core.
     with ThreadPoolExecutor(max(1, os.cpu_count() // 4)) as pool:
+        natives = pool.map(lambda abi: run("scripts/android-native.sh", abi), abis)
         folders = list(pool.map(build, names))
+        list(natives)
     for name, built in zip(names, folders):
         target, jna_folder, architecture = PLATFORMS[name]
         program, library = (built / file for file in FILE_NAMES[name.split("-")[0]])
-        lab = None if name.startswith("windows") else built / LAB
+        lab = None if name in WITHOUT_LAB else built / LAB
         texts = texts or {"manual": run(program, "manual")} | {it: run(program, "completions", it) for it in COMPLETIONS}
         notices = crate_notices(["swarmcast", LAB] if lab else ["swarmcast"], [target]) + (ROOT / "web/dist/notices.txt").read_text()
         program_archive(name, program, lab, texts, notices)
         if architecture:
             debian_package(architecture, program, lab, texts, notices)
         put(STAGE / "natives" / jna_folder / library.name, library)
-    kotlin_archive([PLATFORMS[name][0] for name in names])
+    kotlin_archive([PLATFORMS[name][0] for name in names], has_android=bool(abis))
     rust_archive()
     run("npm", "pack", "--silent", "--pack-destination", DIST, cwd=ROOT / "web")
     sums = [f"{hashlib.sha256(file.read_bytes()).hexdigest()}  {file.name}\n" for file in sorted(DIST.iterdir())]

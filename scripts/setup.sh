@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, cross, docs, emulators, engines, faketime, kotlin,
+# android, c++, chromium, cross, docs, emulators, engines, faketime, kotlin,
 # ffmpeg, firefox, hls-players, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
 # recent-ffmpeg, routers, script-linters, shaka-packager, strace, varnish, web, windows.
 set -euo pipefail
@@ -75,8 +75,7 @@ install_targets() {
     done
 }
 
-install_cross_tools() {
-    install_targets {x86_64,aarch64}-{unknown-linux-gnu,apple-darwin} x86_64-pc-windows-gnu
+install_zig() {
     if ! [[ -x target/tools/bin/cargo-zigbuild ]]; then
         echo "Installing Zig, which links for other platforms, in target/tools."
         python3 -m venv target/tools
@@ -125,7 +124,12 @@ if wants routers && [[ $(uname) == Linux ]]; then
 fi
 if wants kotlin && ! (has mvn && has javac); then packages+=(maven default-jdk-headless); fi
 if (wants cross || wants windows) && ! has x86_64-w64-mingw32-gcc; then packages+=(gcc-mingw-w64-x86-64); fi
-if wants cross; then
+if wants android; then
+    for tool in clang:clang ld.lld:lld llvm-ar:llvm; do
+        has "${tool%:*}" || packages+=("${tool#*:}")
+    done
+fi
+if wants cross || wants android; then
     python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
     has xz || packages+=(xz-utils)
 fi
@@ -135,6 +139,7 @@ if wants emulators; then
     done
     [[ -e /usr/lib/wine/wine64 ]] || packages+=(wine64)
     [[ -e /usr/aarch64-linux-gnu/lib/libc.so.6 ]] || packages+=(libc6-arm64-cross)
+    [[ -e /usr/arm-linux-gnueabihf/lib/libc.so.6 ]] || packages+=(libc6-armhf-cross)
 fi
 if wants docs && ! has python3; then packages+=(python3); fi
 if (wants web || wants script-linters || wants hls-players) && ! has npm; then packages+=(nodejs npm); fi
@@ -158,7 +163,9 @@ elif wants linters && ! has_linters; then
 fi
 
 if wants web; then install_wasm_target; fi
-if wants cross; then install_cross_tools; fi
+if wants cross; then install_targets {x86_64,aarch64}-{unknown-linux-gnu,apple-darwin} armv7-unknown-linux-gnueabihf x86_64-pc-windows-gnu; fi
+if wants android; then install_targets {aarch64,x86_64}-linux-android armv7-linux-androideabi; fi
+if wants cross || wants android; then install_zig; fi
 if wants windows; then install_targets x86_64-pc-windows-gnu; fi
 
 # The tests need one that writes multitrack RTMP and encrypted fragments.

@@ -14,7 +14,7 @@ mv $out/headers/Swarmcast.swift $out/Sources/Swarmcast
 mv $out/headers/SwarmcastFFI.modulemap $out/headers/module.modulemap
 
 libraries=()
-for target in aarch64-apple-ios aarch64-apple-ios-sim aarch64-apple-darwin; do
+for target in aarch64-apple-{ios,ios-sim,tvos,tvos-sim,darwin}; do
     rustup target add $target
     cargo rustc --locked --profile dist --package swarmcast-ffi --target $target --crate-type staticlib
     libraries+=(-library "target/$target/dist/libswarmcast_ffi.a" -headers "$out/headers")

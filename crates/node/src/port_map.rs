@@ -112,7 +112,7 @@ impl Router {
     }
 
     /// The router on the same interface as our socket.
-    #[cfg(not(target_os = "ios"))]
+    #[cfg(not(any(target_os = "ios", target_os = "tvos")))]
     fn gateway(&self) -> Option<Ipv4Addr> {
         let subnets = getifs::interface_ipv4_addrs().ok()?;
         let ours = subnets.iter().find(|subnet| subnet.addr() == self.local.ip())?;
@@ -121,8 +121,8 @@ impl Router {
         default.filter_map(|route| route.gateway()).next()
     }
 
-    /// iOS has no public interface to its routing table, so only UPnP is tried there.
-    #[cfg(target_os = "ios")]
+    /// iOS and tvOS have no public interface to the routing table, so only UPnP is tried there.
+    #[cfg(any(target_os = "ios", target_os = "tvos"))]
     fn gateway(&self) -> Option<Ipv4Addr> {
         None
     }

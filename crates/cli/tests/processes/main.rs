@@ -2,6 +2,7 @@
 //!
 //! These tests wait for conditions, never for a length of time, unless the time is the fault.
 
+mod android;
 mod backup_encoder;
 mod bad_input;
 mod broadcast;

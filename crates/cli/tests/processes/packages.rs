@@ -5,6 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
+use crate::android::{ExoPlayer, assert_plays_from_peers_and_returns_from_the_background};
 use crate::kotlin::{assert_the_example_plays, sh};
 use crate::rig::*;
 
@@ -97,6 +98,36 @@ fn the_arm64_viewer_plays_and_forwards_under_qemu() {
     let mut qemu = Command::new("qemu-aarch64");
     qemu.args(["-L", "/usr/aarch64-linux-gnu"]).arg(rig.path("swarmcast"));
     assert_plays_and_forwards(&rig, qemu);
+}
+
+#[test]
+#[ignore = "it needs `make dist`"]
+fn the_32_bit_arm_viewer_plays_and_forwards_under_qemu() {
+    let rig = Rig::new();
+    sh(&rig, "tar xf $ROOT/dist/*-linux-armv7.tar.gz --strip-components 1");
+    let mut qemu = Command::new("qemu-arm");
+    qemu.args(["-L", "/usr/arm-linux-gnueabihf"]).arg(rig.path("swarmcast"));
+    assert_plays_and_forwards(&rig, qemu);
+}
+
+#[test]
+#[ignore = "it needs `make dist`"]
+fn the_aar_has_a_library_for_each_processor_and_its_classes_play_in_exoplayer() {
+    let rig = Rig::new();
+    sh(
+        &rig,
+        "unzip -q $ROOT/dist/*.aar; test -s AndroidManifest.xml -a -s META-INF/THIRD-PARTY-NOTICES.txt
+        for it in armeabi-v7a:ARM arm64-v8a:AArch64 x86_64:X86-64; do
+            readelf --wide --file-header --segments --dyn-syms jni/${it%:*}/libswarmcast_ffi.so > elf
+            grep -q \"Machine:.*${it#*:}\" elf; grep -q uniffi_swarmcast_ffi_fn_constructor_viewer_new elf
+            test $(grep LOAD elf | grep -vc 0x4000$) = 0
+        done",
+    );
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 30Mbit");
+    let (_encoder, _others) = (Encoder::start(&mut origin), rig.viewers(3));
+    let app =
+        ExoPlayer::run(ExoPlayer::command(&rig.link()).env("CLASSES", rig.path("classes.jar")));
+    assert_plays_from_peers_and_returns_from_the_background(app);
 }
 
 #[test]

@@ -37,6 +37,8 @@ pub struct Poll {
     pub patience: TimeDelta,
     /// See [`Segmenter::first_to_start_at`].
     pub counts_segments: bool,
+    /// It is never given the same playlist twice.
+    pub minds_repeats: bool,
 }
 
 /// One that has been given a playlist.
@@ -132,7 +134,9 @@ impl HlsFeed {
             player.heard = now;
             let is_stalled = next <= self.resumes_with && !self.segments.has_ended();
             let patience = if is_stalled { poll.patience } else { RELOAD_PATIENCE };
-            if (is_stalled || next <= poll.listed) && now - poll.began <= patience {
+            let is_waiting = (is_stalled || next <= poll.listed) && now - poll.began <= patience;
+            let is_repeat = next <= poll.listed && !self.segments.has_ended();
+            if is_waiting || (is_repeat && poll.minds_repeats) {
                 return None;
             }
             player.listed.insert(poll.variant, next);
@@ -181,6 +185,7 @@ mod tests {
     use super::*;
 
     const CHROMIUM: u64 = 9;
+    const EXOPLAYER: u64 = 8;
     const STEP: TimeDelta = TimeDelta::millis(250);
 
     struct Rig {
@@ -224,6 +229,7 @@ mod tests {
                 listed,
                 patience,
                 counts_segments: player == CHROMIUM,
+                minds_repeats: player == EXOPLAYER,
             }
         }
 
@@ -281,6 +287,18 @@ mod tests {
         assert_eq!(rig.poll(2), Some(vec![2]));
         rig.play(20);
         assert_eq!(rig.poll(CHROMIUM), Some(vec![2, 3, 4]));
+    }
+
+    #[test]
+    fn a_player_that_minds_repeats_is_held_through_a_break_and_keeps_its_place() {
+        let mut rig = Rig::new();
+        assert_eq!(rig.poll(EXOPLAYER), Some((0..9).collect()));
+        assert_eq!(rig.poll(EXOPLAYER), Some((0..10).collect()));
+        assert_eq!(rig.poll(EXOPLAYER), None);
+        rig.play(4);
+        assert_eq!(rig.poll(EXOPLAYER), Some((1..13).collect()));
+        rig.feed.end();
+        assert!(rig.poll(EXOPLAYER).is_some() && rig.poll(EXOPLAYER).is_some());
     }
 
     #[test]

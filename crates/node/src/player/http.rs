@@ -36,6 +36,7 @@ const MAX_RECENT: usize = 128;
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
 const MPEG_TS: &str = "video/mp2t";
 const PLAYLIST: &str = "application/vnd.apple.mpegurl";
+const FIRST_LINE: &str = "#EXTM3U\n";
 
 /// A running server. It stops listening when dropped.
 pub struct HttpServer(Arc<Shared>, Option<SocketAddr>);
@@ -223,7 +224,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
 }
 
 fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
-    let UserAgent { patience, counts_segments, .. } = request.user_agent;
+    let UserAgent { patience, counts_segments, minds_repeats, .. } = request.user_agent;
     let began = clock::now();
     // An opener is given no segments yet, so its next request must not wait for more.
     let (player, variant) = match request.opens_hls() {
@@ -231,7 +232,8 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
         false => (request.player.unwrap_or_default(), request.variant),
     };
     let listed = shared.audience.lock().feed(request).listed(player, variant);
-    let poll = Poll { player, variant, began, listed, patience, counts_segments };
+    let poll = Poll { player, variant, began, listed, patience, counts_segments, minds_repeats };
+    let mut last_written = None;
     while !has_left(&stream, &shared.connections)? {
         let (mut audience, now) = (shared.audience.lock(), clock::now());
         let playlist = audience.playlist(now, request, poll);
@@ -239,8 +241,26 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
         let gives_up = !audience.has_had_video && now - began >= PLAYLIST_PATIENCE;
         drop(audience);
         match playlist {
+            Some(text) if last_written.is_some() => {
+                let rest = text.strip_prefix(FIRST_LINE).expect("every playlist begins so");
+                return stream.write_all(rest.as_bytes());
+            }
             Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),
-            None if gives_up => return request.fail(&mut stream, "503 Service Unavailable"),
+            None if minds_repeats && now - last_written.unwrap_or(began) >= patience => {
+                if last_written.replace(now).is_some() {
+                    stream.write_all(b"\n")?;
+                    continue;
+                }
+                // With no length, the body runs until the connection closes.
+                request.begin(&mut stream, "200 OK", &format!("Content-Type: {PLAYLIST}\r\n"))?;
+                if request.method == Method::Head {
+                    break;
+                }
+                stream.write_all(FIRST_LINE.as_bytes())?;
+            }
+            None if gives_up && !minds_repeats => {
+                return request.fail(&mut stream, "503 Service Unavailable");
+            }
             None => thread::sleep(Duration::from_millis(50)),
         }
     }
@@ -380,6 +400,22 @@ mod tests {
         ] {
             assert_eq!(ask(address, request).1, status, "{request:.40}");
         }
+    }
+
+    #[test]
+    fn a_playlist_that_is_long_in_coming_keeps_its_connection_alive() {
+        let (server, address) = start();
+        let (mut stream, status) = ask(address, "GET /stream.m3u8 HTTP/1.1\r\n\r\n");
+        let mut text = String::new();
+        while !text.ends_with("#EXTM3U\n\n") {
+            let mut byte = [0];
+            stream.read_exact(&mut byte).unwrap();
+            text.push(byte[0].into());
+        }
+        server.close();
+        stream.read_to_string(&mut text).unwrap();
+        assert_eq!((&*status, text.matches("#EXTM3U").count()), ("200", 1));
+        assert!(text.ends_with("/stream.m3u8\n"), "{text}");
     }
 
     #[test]

@@ -15,6 +15,9 @@ pub struct UserAgent {
     pub counts_segments: bool,
     /// How long its request for a playlist may be held.
     pub patience: TimeDelta,
+    /// It may give up on a playlist that has not changed, as ExoPlayer does after 3.5 target durations. So it is
+    /// held until there is news, and sent a blank line whenever its `patience` runs out. See journal 4850.
+    pub minds_repeats: bool,
 }
 
 impl UserAgent {
@@ -25,9 +28,11 @@ impl UserAgent {
         let is_ffmpeg = sends_icy && !name.contains("GStreamer");
         // VLC goes on sooner if it is not answered in a stall. See journal 73.
         let is_patient = is_ffmpeg || name.contains("VLC");
+        let is_browser = name.starts_with("Mozilla/");
         Self {
             counts_segments: is_chromiums,
-            is_browser: name.starts_with("Mozilla/"),
+            is_browser,
+            minds_repeats: !is_browser && !is_patient,
             patience: if is_patient { LONG_PATIENCE } else { SHORT_PATIENCE },
         }
     }
