@@ -29,8 +29,6 @@ const USUAL_LAG: TimeDelta = TimeDelta::secs(3);
 pub const FLAWED: &str = "Damaged or missing parts were left out; `swarmcast verify` lists them.";
 pub const TRY_THE_LOG: &str =
     "The log may have video that the saved input lacks: export that with --rendition 0.";
-const TRY_THE_INPUT: &str = "The saved input may have video that the log lacks: export that with no \
-    --rendition, and no `rendition` in the configuration file.";
 const ONLY_IN_THE_LOG: &str =
     "Any --subtitles are in the log only: export that with --rendition 0.";
 
@@ -48,6 +46,8 @@ pub struct Notes {
     pub losses: BTreeSet<String>,
     /// Where each run or session stops, unless there is just one, which is whole.
     pub breaks: Vec<String>,
+    /// More is lost than the end of a picture.
+    pub has_lost_video: bool,
 }
 
 /// Shows `visit` each slice in turn, until it fails.
@@ -68,6 +68,7 @@ pub fn read(
         log: LogPlace::default(),
         sessions: Sessions::default(),
         open: None,
+        sent_as: None,
     };
     match choice {
         Choice::Input(rendition, _) | Choice::Rendition(rendition) if folder.copied.is_some() => {
@@ -78,21 +79,17 @@ pub fn read(
             Some(lane) => reader.read_lane(lane, input | Session::OFF_AIR, format)?,
             None => reader.read_all(input, format)?,
         },
-        Choice::Rendition(rendition) => {
-            reader.read_log(0..u64::MAX, rendition)?;
-            if !reader.losses.is_empty() && !Cover::with_input_in(data, &[]).is_empty() {
-                reader.losses.insert(TRY_THE_INPUT.into());
-            }
-        }
+        Choice::Rendition(rendition) => reader.read_log(0..u64::MAX, rendition)?,
     }
     reader.end_run()?;
-    reader.losses.extend(reader.log.end.notes.iter().map(|&it| it.into()));
-    let FolderReader { losses, log: LogPlace { runs, .. }, sessions, .. } = reader;
+    let FolderReader { mut losses, log: LogPlace { runs, end, .. }, sessions, .. } = reader;
+    let has_lost_video = !losses.is_empty();
+    losses.extend(end.notes.iter().map(|&it| it.into()));
     let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
     if breaks.len() == 1 && sessions.have_no_break() && runs.have_no_break() {
         breaks.clear();
     }
-    Ok(Notes { losses, breaks })
+    Ok(Notes { losses, breaks, has_lost_video })
 }
 
 /// Sentences for what a `finding` shows to be missing from the saved input.
@@ -118,6 +115,8 @@ struct FolderReader<'a, V> {
     log: LogPlace,
     sessions: Sessions,
     open: Option<OpenSession>,
+    /// The run that the origin was broadcasting when it saved what is being read.
+    sent_as: Option<Epoch>,
 }
 
 #[derive(Default)]
@@ -171,6 +170,9 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
         let (mut own_start, mut others_start) = (None, None);
         replay_input(self.data, |finding| {
             self.losses.extend(losses_in(&finding));
+            if let InputFinding::SentAs(SentAs { run, .. }) = finding {
+                self.sent_as = Some(run);
+            }
             if let InputFinding::SentAs(SentAs { run, is_partial }) = finding
                 && !self.covered.contains_key(&run)
             {
@@ -188,7 +190,10 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
                 others_start = others_start.or(Some(start).filter(|&it| Some(it) > own_start));
                 return Ok(());
             }
-            own_start = Some(start);
+            if own_start.replace(start).is_some_and(|it| it != start) {
+                self.end_take()?;
+                self.sent_as = None;
+            }
             if let Some(from) = others_start.take() {
                 self.uncover(from..start, &segments, &mut uncovered);
             }
@@ -327,7 +332,10 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     fn feed(&mut self, read: Option<(Instant, &[u8])>) -> Result<()> {
         let Some(open) = &mut self.open else { return Ok(()) };
         match open.reader.as_mut().map_or(Ok(Vec::new()), |it| it.push(read)) {
-            Ok(slices) => return slices.into_iter().try_for_each(&mut self.visit),
+            Ok(slices) => {
+                let sent_as = self.sent_as;
+                return slices.into_iter().try_for_each(|it| (self.visit)(Slice { sent_as, ..it }));
+            }
             // It ended before its first keyframe.
             Err(error) if error.downcast_ref() == Some(&InputError::NoStart) => {}
             Err(error) => {
