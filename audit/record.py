@@ -13,6 +13,7 @@ from pathlib import Path
 
 MANIFEST, RECORD_HEADER = 125, 20
 HAS_EXTENSIONS = 0x10
+TERM_TAG = 42
 # The events whose bytes are in the output.
 WRITTEN = ("played", "late")
 SYSCALL = re.compile(r"([\d.]+) (\w+)\(\d+<([^>]*\.seg)>.* = (\d+)[^<]*<([\d.]+)>")
@@ -98,8 +99,20 @@ def syncs_of(folder):
     return {name: syncs[name] for name in written}
 
 
+def name_of(epoch):
+    """How the number of a generation begins, given the 13 bytes of its term or its epoch."""
+    return f"{int.from_bytes(epoch[:5], 'big') >> 3:012}-{epoch[5:13].hex()}"
+
+
+def term_in(extensions, epoch):
+    """The term that a manifest's extension fields name. Without one it is the first of its epoch."""
+    while extensions and extensions[0] != TERM_TAG:
+        extensions = extensions[2 + extensions[1] :]
+    return extensions[2:15] or epoch
+
+
 def records_in(segment):
-    """Each whole record's number, manifest, bytes and end. The manifest is as docs/spec/messages.md says."""
+    """Each whole record's number, with its term, and its manifest, bytes and end. The manifest is as docs/spec/messages.md says."""
     log, at = segment.read_bytes(), 0
     while at + RECORD_HEADER + MANIFEST <= len(log):
         flags = at + RECORD_HEADER
@@ -110,8 +123,8 @@ def records_in(segment):
         epoch, place, length = (int.from_bytes(manifest[a:b], "big") for a, b in [(1, 6), (14, 18), (24, 26)])
         at += RECORD_HEADER + int.from_bytes(log[at + 4 : at + 8], "little")
         if at <= len(log):
-            count, rendition = divmod(epoch, 8)
-            number = f"{count:012}-{manifest[6:14].hex()}-{place:010}" + (f"-r{rendition}" if rendition else "")
+            term, rendition = term_in(log[flags + 2 : fields], manifest[1:14]), epoch % 8
+            number = f"{name_of(term)}-{place:010}" + (f"-r{rendition}" if rendition else "")
             yield number, manifest, log[start : start + length], at
 
 

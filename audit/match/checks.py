@@ -58,6 +58,10 @@ def played_bytes_are_the_input(record):
     return plain.plays_are_originals(record, known, faults)
 
 
+def is_same_epoch(known, one, other):
+    return (known[one].epoch, epoch_of(one)[1]) == (known[other].epoch, epoch_of(other)[1])
+
+
 def skips_are_reported(record):
     """Within an epoch every number is told. Between two, there is a report if any frame is missing."""
     known, faults = record.generations(), []
@@ -65,7 +69,7 @@ def skips_are_reported(record):
         skipped = set(watch.skips)
         for one, following in itertools.pairwise(it.number for it in watch.plays):
             passed = (one.replace(f"-{place_of(one):010}", f"-{place:010}") for place in itertools.count(place_of(one) + 1))
-            if epoch_of(one) == epoch_of(following):
+            if is_same_epoch(known, one, following):
                 is_told = skipped.issuperset(itertools.islice(passed, max(0, place_of(following) - place_of(one) - 1)))
             else:
                 is_told = next(passed) in skipped or known[following].frames[0] <= max(known[one].frames, default=-1) + 1
@@ -82,10 +86,13 @@ def order_increases_and_no_picture_repeats(record):
             generation = known[following]
             if one and epoch_of(one) == epoch_of(following):
                 is_in_order = one < following
+            elif one and is_same_epoch(known, one, following):
+                # A picture may lie across the two.
+                is_in_order = place_of(one) < place_of(following) and min(generation.frames, default=latest) >= latest + generation.keyframe
             else:
                 changes += bool(one)
                 is_in_order = generation.keyframe and generation.frames[0] > latest
-                is_in_order &= not one or epoch_of(one)[0] <= epoch_of(following)[0]
+                is_in_order &= not one or known[one].epoch <= generation.epoch
             latest = max([latest, *generation.frames])
             if not is_in_order:
                 faults.append(f"{watch.name} at {following}")
@@ -169,8 +176,12 @@ def nothing_plays_before_it_is_durable(record):
 
 
 def no_number_is_reissued(record):
-    issued = Counter(it.number for life in record.lives for it in life.generations)
-    faults = [it for it in issued if issued[it] > 1] + [f"verify refuses the {it.disk} disk" for it in record.lives if not it.verifies]
+    """The other origin's log may have a copy, with the same hash."""
+    logged = Counter((it.number, life.side) for life in record.lives for it in life.generations)
+    issued = Counter(number for number, _ in {(it.number, it.signed_hash) for life in record.lives for it in life.generations})
+    is_signer = lambda number, side: int(number[13], 16) // 8 == side
+    faults = [it for it in issued if issued[it] > 1] + [it for it, count in logged.items() if count > 1 and is_signer(*it)]
+    faults += [f"verify refuses the {it.disk} disk" for it in record.lives if not it.verifies]
     runs = {epoch_of(it)[0] for it in issued}
     return none_of(faults, f"{len(issued)} numbers in {len(runs)} runs, over disks: {', '.join(it.disk for it in record.lives)}")
 

@@ -53,7 +53,7 @@ def freeze_at(kind, seconds, screen=0):
 
 def reissue_a_number(record):
     one, other = [life for life in record.lives if life.generations][:2]
-    other.generations[0].number = one.generations[0].number
+    other.generations[-1].number = one.generations[0].number
 
 
 def sign_beside_the_other(record):

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import record as plain
 from actors import FPS
-from record import fingerprint, records_in, syncs_of
+from record import fingerprint, name_of, records_in, syncs_of
 
 from .output import Chunk, chunks_in, plays_of, samples_hash
 
@@ -25,6 +25,7 @@ class Generation:
     content: str
     length: int
     durable: float
+    epoch: str  # Its number begins with its term, which may be a later one.
     frames: list[int] = field(default_factory=list)  # Those of which it holds any part.
     chunks: list[Chunk] = field(default_factory=list)  # Those that end in it.
     entered: float = math.nan  # When we offered the first of them.
@@ -90,11 +91,17 @@ class Record:
     lines: list[dict]
 
     def generations(self):
-        return {it.number: it for life in self.lives for it in life.generations}
+        return by_number(self.lives)
+
+
+def by_number(lives):
+    """Both origins log a generation. It is as the disk has it that synced it first."""
+    latest_first = sorted((it for life in lives for it in life.generations), key=lambda it: -it.durable)
+    return {it.number: it for it in latest_first}
 
 
 def epoch_of(number):
-    """The run and the rendition."""
+    """The term and the rendition."""
     count, nonce, _, *rendition = number.split("-")
     return f"{count}-{nonce}", int(rendition[0][1:]) if rendition else 0
 
@@ -132,15 +139,19 @@ def life_of(origin, feed):
     for name, syncs in sorted(syncs_of(origin.folder).items()):
         for number, manifest, data, end in records_in(log / name):
             durable = next((at for length, at in syncs if length >= end), math.inf)
-            generation = Generation(number, *plain.signed_in(manifest), fingerprint(data), len(data), durable)
-            epochs.setdefault(epoch_of(number), []).append((generation, data))
+            generation = Generation(number, *plain.signed_in(manifest), fingerprint(data), len(data), durable, name_of(manifest[1:14]))
+            runs = epochs.setdefault((generation.epoch, epoch_of(number)[1]), [])
+            if not runs or place_of(runs[-1][-1][0].number) + 1 != place_of(number):
+                runs.append([])
+            runs[-1].append((generation, data))
     unexplained = []
-    for (_, rendition), run in epochs.items():
+    for rendition, run in [(rendition, run) for (_, rendition), runs in epochs.items() for run in runs]:
         find_frames(run, feed.tapes[rendition], feed.offered)
         # An epoch can end in the middle of a picture.
-        unexplained += [it.number for it, data in run[:-2] if not it.frames and len(data) > 4_000]
+        # A log that follows the other's can begin in the middle of one too.
+        unexplained += [it.number for it, data in run[2 * bool(place_of(run[0][0].number)) : -2] if not it.frames and len(data) > 4_000]
     verifies = subprocess.run([origin.program, "verify", log.parent], capture_output=True).returncode == 0
-    generations = [it for run in epochs.values() for it, _ in run]
+    generations = [it for runs in epochs.values() for run in runs for it, _ in run]
     return Life(
         origin.side, origin.disk, origin.started, origin.killed, origin.absences, generations, unexplained, verifies,
         origin.process.returncode, (origin.folder / "said").read_text(),
@@ -166,7 +177,7 @@ def screen_of(tab, match):
 def record_of(match):
     lags = list(match.lags)
     lives = [life_of(it, match.feed) for it in match.origins]
-    known = {it.number: it for life in lives for it in life.generations}
+    known = by_number(lives)
     watches = [watch_of(it, known, match) for it in match.viewers]
     screens = [screen_of(it, match) for it in match.tabs]
     wires = {it.stem: json.loads(it.read_text()) for it in match.folder.glob("*.tap")}

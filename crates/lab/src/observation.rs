@@ -46,6 +46,9 @@ pub enum ViewerObservation {
         /// The number that it claimed.
         #[serde(with = "IdFields")]
         id: GenerationId,
+        /// The term of that number.
+        #[serde(with = "EpochFields")]
+        term: Epoch,
         /// What it put out.
         bytes: Fingerprint,
         /// The write was under way when a pause began.
@@ -97,6 +100,7 @@ impl ViewerObservation {
         Some(match *event {
             Event::Play { ref generation, .. } => Self::Played {
                 id: generation.id(),
+                term: generation.number().term,
                 bytes: Fingerprint::of(generation.bytes()),
                 interrupted: false,
             },
@@ -127,11 +131,14 @@ pub enum AdmissionState {
 /// Something that the origin did, or that was done to it. It is up when the run begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OriginObservation {
-    /// It handed a generation to its disk.
+    /// It handed a generation to its disk, which either origin may have signed.
     Issued {
         /// Its number.
         #[serde(with = "IdFields")]
         id: GenerationId,
+        /// The term of that number.
+        #[serde(with = "EpochFields")]
+        term: Epoch,
         /// Its length in stream bytes.
         len: u32,
         /// Its bytes, as a viewer should put them out.
@@ -145,7 +152,7 @@ pub enum OriginObservation {
     },
     /// It sent part of a generation, or its manifest. Only the first for each need be observed.
     Released {
-        /// The epoch's tag, as on the wire.
+        /// The term's tag, as on the wire.
         tag: u8,
         /// The low bits of the generation's place in its epoch, as on the wire.
         seq: u16,
@@ -179,6 +186,7 @@ impl OriginObservation {
     pub fn issued(generation: &Generation) -> Self {
         Self::Issued {
             id: generation.id(),
+            term: generation.number().term,
             len: generation.manifest().len.into(),
             bytes: Fingerprint::of(generation.bytes()),
         }

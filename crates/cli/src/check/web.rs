@@ -107,7 +107,7 @@ pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
     let origins = [("origin", 0), ("standby", u64::MAX)].into_iter();
     for (role, nonce) in origins.take(1 + usize::from(link.standby.is_some())) {
         let name = ObjectName {
-            epoch: Epoch { nonce, ..Epoch::default() },
+            term: Epoch { nonce, ..Epoch::default() },
             span: Span::Of4,
             number: 0,
             key: 0,

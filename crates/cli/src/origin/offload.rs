@@ -67,7 +67,7 @@ mod tests {
             let swarm = SwarmStats { watching: 8, on_time: Some(on_time), ..Default::default() };
             let renditions = [(Rendition { id: 0, bitrate: Rate::kbps(2_000) }, swarm)];
             meter.read(
-                OriginStats { published, children: 1 },
+                OriginStats { published, children: 1, ..Default::default() },
                 (&renditions, 1.0),
                 Rate::kbps(4_000),
             )

@@ -53,6 +53,7 @@ pub fn why(cause: Option<TakeoverCause>) -> &'static str {
         Some(TakeoverCause::Passive) | None => "The other was not.",
         Some(TakeoverCause::Silent) => "The other was not heard.",
         Some(TakeoverCause::Delayed) => "The other was heard, but did not hear this one in time.",
+        Some(TakeoverCause::DiskHung) => "The other's disk had stopped writing.",
         Some(TakeoverCause::BehindFeed) => "The other had fallen behind the feed.",
         Some(TakeoverCause::NotDelivering) => "The other's video was not reaching viewers.",
     }

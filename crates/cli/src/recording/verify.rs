@@ -118,7 +118,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
                 bytes += u64::from(manifest.len);
                 if args.list {
                     let hash = hex::encode(manifest.hash);
-                    writeln!(out, "{} {hash} {}", manifest.id, manifest.len)?;
+                    writeln!(out, "{} {hash} {}", manifest.number(), manifest.len)?;
                 }
             }
             Finding::Misnumbered(generation) => runs.push(&generation),

@@ -3,7 +3,8 @@
 //! | Field | Meaning |
 //! |---|---|
 //! | `event` | `played` or `skipped`; `http_skipped` if just one HTTP player missed it; `late` if it was written, but the write was held up beyond the limit on delay |
-//! | `generation` | Its number. Those of one rendition sort as text |
+//! | `generation` | Its whole number: its term, and its sequence number. One that never arrived is given the term of the last that did |
+//! | `epoch` | What the number of its epoch's first generation begins with. One rendition's lines are in order of this and then of sequence number |
 //! | `until` | Only for a gap whose generations cannot be listed: the first number after it, or the greatest if the broadcast ended unseen |
 //! | `rendition`, `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived. Of CMAF, other bytes than these are written |
 //! | `origin_ms` | When it reached the origin, since that origin started; likewise |
@@ -12,6 +13,7 @@
 //! | `reason` | `late`, `corrupt`, `outage`, `switch`, `origin_restart` or `slow_player` |
 //! | `player` | Only for what one HTTP player missed or got late: that player's address |
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, Write};
@@ -24,7 +26,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use swarmcast_node::clock;
 use swarmcast_node::player::{Cause, Outcome};
-use swarmcast_proto::{Generation, GenerationId, SkipReason};
+use swarmcast_proto::{Epoch, Generation, GenerationId, GenerationNumber, SkipReason};
 
 /// A longer gap, such as a night asleep, takes one line instead of one for each generation.
 const LONGEST_LISTED_GAP: u32 = 10_000;
@@ -35,6 +37,8 @@ const QUEUE: usize = 32_768;
 pub struct Events {
     /// To the thread that writes the file, so that the video never waits for it.
     queue: Mutex<Option<SyncSender<String>>>,
+    /// The term of the latest generation in each epoch that has had more than one.
+    terms: Mutex<BTreeMap<Epoch, Epoch>>,
     /// The lines that found the queue full.
     unwritten: AtomicU64,
     played: AtomicU64,
@@ -55,6 +59,7 @@ pub struct Tally {
 struct Line {
     event: &'static str,
     generation: String,
+    epoch: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     until: Option<String>,
     rendition: Option<u8>,
@@ -73,8 +78,19 @@ impl Events {
     /// Also returns the thread that writes the `file`. It ends after [`Self::close`], or if it fails.
     pub fn start(file: Option<File>) -> (Self, Option<JoinHandle<io::Result<()>>>) {
         let (queue, thread) = file.map(start_writing).unzip();
-        let (unwritten, played, skipped, http_skipped, late) = Default::default();
-        (Self { queue: Mutex::new(queue), unwritten, played, skipped, http_skipped, late }, thread)
+        let (terms, unwritten, played, skipped, http_skipped, late) = Default::default();
+        (
+            Self {
+                queue: Mutex::new(queue),
+                terms,
+                unwritten,
+                played,
+                skipped,
+                http_skipped,
+                late,
+            },
+            thread,
+        )
     }
 
     /// No more are to be written. Returns how many were left out because their reader was too slow.
@@ -95,7 +111,7 @@ impl Events {
             Outcome::Played { written, .. } => clock::wall_at(*written).as_millis(),
             _ => clock::wall().as_millis(),
         };
-        let lines = lines(outcome);
+        let lines = lines(outcome, &mut self.terms.lock());
         let line_count = lines.len() as u64;
         count.fetch_add(line_count, Ordering::Relaxed);
 
@@ -141,7 +157,12 @@ fn start_writing(mut file: File) -> (SyncSender<String>, JoinHandle<io::Result<(
     (queue, thread)
 }
 
-fn lines(outcome: &Outcome) -> Vec<Line> {
+fn lines(outcome: &Outcome, terms: &mut BTreeMap<Epoch, Epoch>) -> Vec<Line> {
+    let mut describe = |generation: &Generation| {
+        let (epoch, term) = (generation.id().epoch, generation.number().term);
+        terms.extend((term != epoch).then_some((epoch, term)));
+        describe(generation)
+    };
     match outcome {
         Outcome::Played { generation, ingest_time, written } => {
             vec![Line {
@@ -157,15 +178,18 @@ fn lines(outcome: &Outcome) -> Vec<Line> {
         }
         Outcome::Skipped(gap, cause) => {
             let (from, until, reason) = (gap.start, gap.end, Some(name(*cause)));
+            let number = |GenerationId { epoch, seq }| {
+                GenerationNumber { term: *terms.get(&epoch).unwrap_or(&epoch), seq }.to_string()
+            };
             let line = |seq| {
-                let generation = GenerationId { seq, ..from }.to_string();
-                Line { generation, reason, ..Line::default() }
+                let generation = number(GenerationId { seq, ..from });
+                Line { generation, epoch: name_of(from.epoch), reason, ..Line::default() }
             };
             if from.epoch == until.epoch && until.seq.saturating_sub(from.seq) <= LONGEST_LISTED_GAP
             {
                 (from.seq..until.seq).map(line).collect()
             } else {
-                vec![Line { until: Some(until.to_string()), ..line(from.seq) }]
+                vec![Line { until: Some(number(until)), ..line(from.seq) }]
             }
         }
     }
@@ -174,7 +198,8 @@ fn lines(outcome: &Outcome) -> Vec<Line> {
 fn describe(generation: &Generation) -> Line {
     let manifest = generation.manifest();
     Line {
-        generation: manifest.id.to_string(),
+        generation: manifest.number().to_string(),
+        epoch: name_of(manifest.id.epoch),
         hash: Some(hex::encode(manifest.hash)),
         bytes: Some(manifest.len),
         rendition: Some(generation.id().epoch.rendition),
@@ -182,6 +207,10 @@ fn describe(generation: &Generation) -> Line {
         origin_ms: Some(manifest.time.as_millis()),
         ..Line::default()
     }
+}
+
+fn name_of(epoch: Epoch) -> String {
+    format!("{:012}-{:016x}", epoch.count, epoch.nonce)
 }
 
 fn name(cause: Cause) -> &'static str {
@@ -197,9 +226,7 @@ fn name(cause: Cause) -> &'static str {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::{
-        Epoch, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta,
-    };
+    use swarmcast_proto::{Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta};
 
     use super::*;
 
@@ -208,7 +235,8 @@ mod tests {
     }
 
     fn listed(gap: std::ops::Range<GenerationId>) -> Vec<(String, Option<String>)> {
-        let lines = lines(&Outcome::Skipped(gap, Cause::Swarm(SkipReason::Late)));
+        let lines =
+            lines(&Outcome::Skipped(gap, Cause::Swarm(SkipReason::Late)), &mut BTreeMap::new());
         lines.into_iter().map(|line| (line.generation, line.until)).collect()
     }
 

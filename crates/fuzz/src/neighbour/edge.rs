@@ -21,7 +21,7 @@ fn honest_response(swarm: &Swarm, fetch: &Fetch) -> Option<Response> {
             let body = object.iter().take(range.end).skip(range.start).copied().collect();
             Some(Response { status: 206, body })
         }
-        (other, _) => Some(Response { status: other.status(), body: Vec::new() }),
+        (other, _) => Some(Response { status: other.status(), body: other.body().into() }),
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::{Epoch, GenerationId};
+use swarmcast_proto::GenerationId;
+
+use crate::metrics::is_same_stream;
 
 /// Follows one viewer's plays.
 #[derive(Clone, Debug, Default)]
@@ -14,14 +16,15 @@ pub struct Order {
 impl Order {
     /// Whether a play of `id`, the origin's `index`th generation, keeps the promise. Both must
     /// rise, since an origin with a wrong clock could number its epochs backwards. Renditions and
-    /// origins are indexed apart, so across a change of either it is the `frames` that must.
+    /// branches are indexed apart, so across a change of either it is the `frames` that must.
     pub fn admits(&mut self, id: GenerationId, index: u32, frames: Range<u32>) -> bool {
         let rises = self.latest.is_none_or(|(latest, latest_index, next_frame)| {
-            let stream = |epoch: Epoch| (epoch.rendition, epoch.is_standby());
-            if stream(id.epoch) == stream(latest.epoch) {
+            if id.epoch.rendition == latest.epoch.rendition && is_same_stream(index, latest_index) {
                 id > latest && index > latest_index
             } else {
-                id.epoch.run() >= latest.epoch.run() && frames.start >= next_frame
+                id.epoch.run() >= latest.epoch.run()
+                    && (id.epoch != latest.epoch || id > latest)
+                    && frames.start >= next_frame
             }
         });
         if rises {
@@ -33,6 +36,8 @@ impl Order {
 
 #[cfg(test)]
 mod tests {
+    use swarmcast_proto::Epoch;
+
     use super::*;
 
     #[test]

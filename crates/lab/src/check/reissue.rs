@@ -2,19 +2,19 @@
 
 use std::collections::HashMap;
 
-use swarmcast_proto::GenerationId;
+use swarmcast_proto::GenerationNumber;
 
 use crate::observation::Fingerprint;
 
-/// Remembers everything that the origin issued, whatever became of its disk.
+/// Remembers everything that either origin issued, whatever became of its disk.
 #[derive(Clone, Debug, Default)]
 pub struct Reissue {
-    issued: HashMap<GenerationId, (u32, Fingerprint)>,
+    issued: HashMap<GenerationNumber, (u32, Fingerprint)>,
 }
 
 impl Reissue {
-    /// Whether issuing these `len` bytes as `id` keeps the promise.
-    pub fn admits(&mut self, id: GenerationId, len: u32, bytes: Fingerprint) -> bool {
-        *self.issued.entry(id).or_insert((len, bytes)) == (len, bytes)
+    /// Whether issuing these `len` bytes under this whole `number` keeps the promise.
+    pub fn admits(&mut self, number: GenerationNumber, len: u32, bytes: Fingerprint) -> bool {
+        *self.issued.entry(number).or_insert((len, bytes)) == (len, bytes)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use swarmcast_proto::{GenerationId, Instant};
+use swarmcast_proto::{Epoch, GenerationId, GenerationNumber, Instant};
 use swarmcast_server::log::{self, Finding, LogError};
 
 use super::packaged::Finder;
@@ -13,11 +13,18 @@ use crate::network::World;
 use crate::observation::{Fingerprint, OriginObservation};
 use crate::source::Source;
 
-/// A generation that some log holds, under the origin's signature. They sort by number.
+/// A generation that some log holds, under the origin's signature. They sort by epoch, and then by whole number.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Logged {
-    pub id: GenerationId,
+    pub epoch: Epoch,
+    pub number: GenerationNumber,
     pub bytes: Vec<u8>,
+}
+
+impl Logged {
+    pub fn id(&self) -> GenerationId {
+        GenerationId { epoch: self.epoch, seq: self.number.seq }
+    }
 }
 
 /// Why there is nothing to check the viewers against.
@@ -47,7 +54,11 @@ pub fn read(world: &World, paths: &[PathBuf]) -> Result<BTreeSet<Logged>, Origin
             // Damage needs no verdict of its own: what was played from it will be found missing.
             log::replay(&data, &stream, |finding| {
                 if let Finding::Intact(it) | Finding::Misnumbered(it) = finding {
-                    logged.insert(Logged { id: it.id(), bytes: it.bytes().into() });
+                    logged.insert(Logged {
+                        epoch: it.id().epoch,
+                        number: it.number(),
+                        bytes: it.bytes().into(),
+                    });
                 }
                 Ok::<_, LogError>(())
             })?;
@@ -64,23 +75,28 @@ pub fn enter(logged: &BTreeSet<Logged>, world: &World, ledger: &mut Ledger) {
     }
     let finders: Vec<_> = sources.iter().map(Finder::new).collect();
     let logged: Vec<_> = logged.iter().collect();
-    let logged = logged.chunk_by(|one, next| one.id.epoch == next.id.epoch);
-    for epoch in logged {
-        let bytes: Vec<_> = epoch.iter().map(|it| &it.bytes[..]).collect();
-        let finder = finders.get(usize::from(epoch[0].id.epoch.rendition));
-        let placements = finder.map_or_else(|| vec![None; epoch.len()], |it| it.place(&bytes));
-        for (Logged { id, bytes }, placement) in epoch.iter().zip(placements) {
-            ledger.enter_packaged(*id, bytes, placement);
+    // Each term is placed after what it goes on from, since its first frame may have begun there.
+    let mut branch: Vec<&Logged> = Vec::new();
+    for term in logged.chunk_by(|one, next| one.number.term == next.number.term) {
+        branch.retain(|it| it.epoch == term[0].epoch && it.number.seq < term[0].number.seq);
+        let inherited = branch.len();
+        branch.extend(term);
+        let bytes: Vec<_> = branch.iter().map(|it| &it.bytes[..]).collect();
+        let finder = finders.get(usize::from(term[0].epoch.rendition));
+        let placements = finder.map_or_else(|| vec![None; bytes.len()], |it| it.place(&bytes));
+        for (it, placement) in branch.iter().zip(placements).skip(inherited) {
+            ledger.enter_packaged((it.id(), it.number.term), &it.bytes, placement);
         }
     }
 }
 
 /// A lone rendition is carried byte for byte.
-fn enter_carried(Logged { id, bytes }: &Logged, end: Instant, ledger: &mut Ledger) {
-    let (id, len, bytes) = (*id, bytes.len() as u32, Fingerprint::of(bytes));
+fn enter_carried(logged: &Logged, end: Instant, ledger: &mut Ledger) {
+    let (id, term) = (logged.id(), logged.number.term);
+    let (len, bytes) = (logged.bytes.len() as u32, Fingerprint::of(&logged.bytes));
     // An origin may pass over frames, up to a keyframe. They count as unserved.
-    for seen in [OriginObservation::Missed, OriginObservation::Issued { id, len, bytes }] {
-        match id.epoch.is_standby() {
+    for seen in [OriginObservation::Missed, OriginObservation::Issued { id, term, len, bytes }] {
+        match term.is_standby() {
             false => ledger.observe(end, seen),
             true => ledger.observe_standby(end, seen),
         }

@@ -21,6 +21,7 @@ mod traffic;
 pub use ledger::Ledger;
 pub use overrun::Overrun;
 pub use rendition::Placement;
+pub(crate) use rendition::is_same_stream;
 pub use server_usage::ServerUsage;
 pub use session::{SessionOutcome, ViewerSession};
 pub(crate) use steps::TICK;

@@ -1,6 +1,6 @@
 //! One viewer's observations, passed to the checkers and to each measure.
 
-use swarmcast_proto::{GenerationId, Instant, TimeDelta};
+use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 
 use super::interval::{ConnectedInterval, ViewerTotals};
 use super::join_timer::JoinTimer;
@@ -96,8 +96,10 @@ impl ViewerSession {
         // time.
         let within_run = at.min(ledger.end);
         match seen {
-            ViewerObservation::Played { id, bytes, interrupted } => {
-                if let Some(index) = self.check_play(at, id, bytes, interrupted, ledger, metrics) {
+            ViewerObservation::Played { id, term, bytes, interrupted } => {
+                if let Some(index) =
+                    self.check_play(at, (id, term), bytes, interrupted, ledger, metrics)
+                {
                     self.count_play(within_run, index, ledger, metrics);
                 }
             }
@@ -162,14 +164,14 @@ impl ViewerSession {
     fn check_play(
         &mut self,
         at: Instant,
-        id: GenerationId,
+        (id, term): (GenerationId, Epoch),
         bytes: Fingerprint,
         interrupted: bool,
         ledger: &Ledger,
         metrics: &mut Metrics,
     ) -> Option<u32> {
         let violations = &mut metrics.violations;
-        let Some((index, entry)) = ledger.find(id) else {
+        let Some((index, entry)) = ledger.find_in(id, term) else {
             violations.wrong_bytes += 1;
             return None;
         };
@@ -219,7 +221,14 @@ impl ViewerSession {
         metrics.played_bytes += u64::from(entry.len);
         let second = super::steps::second_of(entry.time);
         metrics.timeline.played_by_second.add(second..second + 1, entry.len.into());
-        let unbroken = self.picture_needs == Some(index) && entry.follows_on;
+        let is_branch_point = |needed: u32| {
+            let previous = ledger.entry(needed - 1);
+            previous.id.next() == entry.id
+                && (previous.end, previous.frames.end)
+                    == (entry.end.saturating_sub(entry.len.into()), entry.frames.start)
+        };
+        let unbroken = entry.follows_on
+            && self.picture_needs.is_some_and(|it| it == index || is_branch_point(it));
         let watchable = unbroken || entry.starts_keyframe;
         if watchable {
             // A switch of rendition at a keyframe does not break the picture.

@@ -169,7 +169,7 @@ impl World {
     pub fn server_for(&self, fetch: &Fetch) -> HostId {
         match fetch.server {
             Server::Edge => self.edge().expect("a viewer is told of an edge only if there is one"),
-            Server::Origin => self.origin_of(fetch.name.epoch),
+            Server::Origin => self.origin_of(fetch.name.term),
         }
     }
 

@@ -18,7 +18,12 @@ fn one_flipped_bit_is_wrong_bytes_and_is_not_served() {
     let mut broadcast = Broadcast::whole();
     let mut bytes = broadcast.ledger.source().bytes(0..GENERATION_LEN);
     bytes[5_000] ^= 1;
-    let played = Played { id: id(1, 0), bytes: Fingerprint::of(&bytes), interrupted: false };
+    let played = Played {
+        id: id(1, 0),
+        term: id(1, 0).epoch,
+        bytes: Fingerprint::of(&bytes),
+        interrupted: false,
+    };
     broadcast.viewer(0).sees(1_000, played).plays(1..295).stays();
     let report = broadcast.report();
     assert_eq!(report.violations, Violations { wrong_bytes: 1, ..none() });
@@ -29,7 +34,10 @@ fn one_flipped_bit_is_wrong_bytes_and_is_not_served() {
 fn a_generation_that_the_origin_never_issued_is_wrong_bytes() {
     let mut broadcast = Broadcast::whole();
     let bytes = Fingerprint::of(&broadcast.ledger.source().bytes(0..GENERATION_LEN));
-    broadcast.viewer(0).sees(1_000, Played { id: id(7, 0), bytes, interrupted: false }).stays();
+    broadcast
+        .viewer(0)
+        .sees(1_000, Played { id: id(7, 0), term: id(7, 0).epoch, bytes, interrupted: false })
+        .stays();
     assert_eq!(broadcast.report().violations, Violations { wrong_bytes: 1, ..none() });
 }
 
@@ -82,7 +90,7 @@ fn a_pause_excuses_only_the_one_write_that_it_interrupted() {
     let too_late = |pause: bool, interrupted| {
         let mut broadcast = Broadcast::whole();
         let plays = [0, 1].map(|index| match broadcast.played(index) {
-            Played { id, bytes, .. } => Played { id, bytes, interrupted },
+            Played { id, term, bytes, .. } => Played { id, term, bytes, interrupted },
             _ => unreachable!(),
         });
         let viewer = broadcast.viewer(0);
@@ -152,7 +160,7 @@ fn an_earlier_epochs_sync_does_not_cover_the_same_place_in_a_new_one() {
     let mut broadcast = Broadcast::silent();
     broadcast.publish(1, 0..10);
     let bytes = Fingerprint::of(&broadcast.ledger.source().frame(50));
-    broadcast.origin(2_000, Issued { id: id(2, 0), len: 1_880, bytes });
+    broadcast.origin(2_000, Issued { id: id(2, 0), term: id(2, 0).epoch, len: 1_880, bytes });
     broadcast.origin(2_000, Released { tag: 2, seq: 0 });
     assert_eq!(broadcast.report().violations, Violations { sent_before_durable: 1, ..none() });
 }

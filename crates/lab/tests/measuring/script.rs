@@ -85,7 +85,7 @@ impl Broadcast {
         let len = (part.end - part.start) as u32;
         self.origin(
             (part.end / FRAME_LEN * 40) as i64,
-            OriginObservation::Issued { id, len, bytes },
+            OriginObservation::Issued { id, term: id.epoch, len, bytes },
         );
         self.issued.push((id, part));
     }
@@ -102,7 +102,7 @@ impl Broadcast {
     pub fn played(&self, index: usize) -> ViewerObservation {
         let (id, part) = self.issued[index].clone();
         let bytes = Fingerprint::of(&self.ledger.source().bytes(part));
-        ViewerObservation::Played { id, bytes, interrupted: false }
+        ViewerObservation::Played { id, term: id.epoch, bytes, interrupted: false }
     }
 
     pub fn time_ms(&self, index: usize) -> i64 {

@@ -61,7 +61,7 @@ impl Fetcher {
         let edge = fetch.edge_in(&self.link).map(str::to_owned);
         let pinned = self.pinned.clone().filter(|_| edge.is_none());
         let server = edge
-            .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.epoch)));
+            .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.term)));
         let shared = self.shared.clone();
         self.thread.spawn(async move {
             let outcome = timeout(

@@ -98,23 +98,12 @@ mod tests {
         let (now, to) = (clock::now(), ([64, 0, 1, 1], 1).into());
         queue.egress.charge(now, Account::anonymous(Class::Signalling), 20_000_000);
         let heartbeat = TrackerMessage::Heartbeat(Heartbeat {
-            line: None,
-            file: None,
-            epoch: Default::default(),
             is_active: true,
             stamp: 1,
             echo: 1,
-            mac: [0; 16],
-            durable_frames: 0,
             has_input: true,
-            is_unwatched: false,
-            keyframe: None,
-            feeds_no_swarm: false,
-            is_deserted: false,
             awaits_input: true,
-            sizes: None,
-            places_on_edge: 0,
-            clock: None,
+            ..Heartbeat::default()
         });
         queue.send(now, to, &[5; 1_200]);
         assert_eq!(queue.queued.len(), 0);

@@ -18,7 +18,6 @@ mod server;
 mod share;
 mod starvation;
 mod store;
-pub(crate) mod successor;
 pub(crate) mod tail;
 #[cfg(test)]
 mod tests;
@@ -52,7 +51,7 @@ pub const UNLIMITED: Rate = Rate::bytes_per_sec(1 << 52);
 pub const PRICE_PER_MILLION_REQUESTS: f64 = 1.0;
 /// A driver must abort a fetch that has not ended by then.
 pub const FETCH_TIMEOUT: TimeDelta = TimeDelta::secs(3);
-/// A server holds a request for an object that is still being made for this long.
+/// A server holds a request for an object that is still being made for at most this long.
 pub const HOLD_TIME: TimeDelta = TimeDelta::millis(1_500);
 /// The path at which an origin or an edge serves the playlist for plain HLS players.
 pub const HLS_PLAYLIST: &str = "/hls/stream.m3u8";

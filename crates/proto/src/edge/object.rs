@@ -36,11 +36,11 @@ pub fn span_for(rate: Rate) -> Span {
         .unwrap_or(Span::WIDEST)
 }
 
-/// An object's address. The epoch makes it unique, so it never has two contents.
+/// An object's address. It means the generations along the chain that ends in its term, so it never has two contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectName {
-    /// The run of the origin that made it, and its rendition.
-    pub epoch: Epoch,
+    /// That term, and its rendition.
+    pub term: Epoch,
     /// How many generations it holds.
     pub span: Span,
     /// Its number in that rendition and span, from 0 to 999,999,999.
@@ -54,17 +54,24 @@ impl ObjectName {
     /// Every object's path starts with this.
     pub const PREFIX: &str = "/edge/";
 
+    /// The same object in the lowest term that the other origin could take. No origin has such a term, so
+    /// that one holds the request until it has taken over, and then answers with its own.
+    pub(crate) fn at_other_origin(self) -> Self {
+        let nonce = u64::from(!self.term.is_standby()) << 63;
+        Self { term: Epoch { count: self.term.count + 1, nonce, ..self.term }, ..self }
+    }
+
     /// The object that holds generation `seq`, if `grant` has its key.
     pub(crate) fn holding(seq: u32, grant: &Grant) -> Option<Self> {
-        let (span, epoch) = (grant.keys.span, grant.newest.epoch);
+        let (span, term) = (grant.keys.span, grant.term);
         let number = seq / span.generations();
-        Some(Self { epoch, span, number, key: grant.keys.of(number)? })
+        Some(Self { term, span, number, key: grant.keys.of(number)? })
     }
 }
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch: Epoch { count, nonce, rendition }, span, number, key } = self;
+        let Self { term: Epoch { count, nonce, rendition }, span, number, key } = self;
         let number = *span as u64 * SPAN_DIGIT + u64::from(*number);
         write!(f, "{}{count}-{nonce:016x}/{rendition}/{number}-{key:016x}.bin", Self::PREFIX)
     }
@@ -82,11 +89,11 @@ impl FromStr for ObjectName {
         let parse = || {
             let mut parts = path.strip_prefix(Self::PREFIX)?.split(['-', '/', '.']);
             let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
-            let epoch =
+            let term =
                 Epoch { count: next(10)?, nonce: next(16)?, rendition: next(10)?.try_into().ok()? };
             let number = next(10)?;
             let span = *Span::ALL.get(usize::try_from(number / SPAN_DIGIT).ok()?)?;
-            Some(Self { epoch, span, number: (number % SPAN_DIGIT) as u32, key: next(16)? })
+            Some(Self { term, span, number: (number % SPAN_DIGIT) as u32, key: next(16)? })
         };
         parse().filter(|name| name.to_string() == path).ok_or(NotAnObject)
     }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::object::ObjectName;
 use crate::wire::Grant;
 
-/// No run lasts for so many objects, and [successors](super::successor) have the numbers above.
+/// No epoch lasts for so many objects.
 const NUMBERS: Range<u32> = 400_000_000..900_000_000;
 
 /// That of generation `seq`, if `grant` has its object's key.

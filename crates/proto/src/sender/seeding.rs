@@ -23,6 +23,11 @@ impl Sender {
         }
     }
 
+    /// Says whether children may book lanes. They may not from a standby that is not being fed itself.
+    pub fn set_granting(&mut self, is_granting: bool) {
+        self.children.allocator.is_passive = !is_granting;
+    }
+
     /// Asks the children that follow `epoch` for their newest manifest, by showing them one of an
     /// `earlier` epoch. A viewer answers that with a `StaleEpoch`, which is paid for here.
     pub fn ask_for_newest(

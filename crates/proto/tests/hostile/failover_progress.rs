@@ -7,7 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_proto::wire::Upstream;
 use swarmcast_proto::{Event, Instant, State, TimeDelta};
 
-use crate::failover::{active, assert_all_follow, cut, epochs, pair, pair_with};
+use crate::failover::{active, assert_all_follow, cut, pair, pair_with, terms};
 use crate::rig::*;
 
 /// Whenever in a keyframe interval the `fault` begins, viewers play the standby's video within 5 s.
@@ -20,7 +20,7 @@ fn assert_replaced(fault: impl Fn(Instant, &mut Studio)) {
         assert_all_follow(&swarm, STANDBY);
         swarm.run(TimeDelta::secs(15));
         assert_all_follow(&swarm, STANDBY);
-        assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() == 2));
+        assert!(swarm.audience.iter().all(|&viewer| terms(&swarm, viewer).len() == 2));
     }
 }
 
@@ -93,7 +93,7 @@ fn swaps(seed: u64, longest_stall_ms: i64) -> usize {
         swarm.origin_at(at).1.path = Some(bursty_path(swarm.now, longest_stall_ms, rng));
     }
     swarm.run(TimeDelta::secs(90));
-    let mut runs: Vec<_> = swarm.promises.durable.keys().map(|id| id.epoch).collect();
+    let mut runs: Vec<_> = swarm.promises.synced.keys().map(|it| it.term).collect();
     runs.dedup();
     runs.len() - 1
 }
@@ -114,7 +114,7 @@ fn a_child_that_releases_old_manifests_one_by_one_cannot_hide_the_loss_of_an_unh
     cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
     swarm.run(TimeDelta::secs(15));
     assert_all_follow(&swarm, STANDBY);
-    let signed = swarm.promises.durable.values().filter(|it| it.id().epoch.is_standby());
+    let signed = swarm.promises.synced.values().filter(|it| it.number().term.is_standby());
     let old: Vec<_> = signed.map(|it| it.manifest().clone()).take(10).collect();
     let liar = address(66, 1, 1);
     swarm.squat(liar, ORIGIN, 1, &[], TimeDelta::millis(250));
@@ -183,7 +183,7 @@ fn two_origins_with_equally_slow_disks_change_places_once_at_most() {
         }
     }
     swarm.assert_all_play();
-    assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() <= 2));
+    assert!(swarm.audience.iter().all(|&viewer| terms(&swarm, viewer).len() <= 2));
 }
 
 /// Both origins read pipes, which have brought nothing for 4 s when the origin's closes.

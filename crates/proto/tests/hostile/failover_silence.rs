@@ -189,7 +189,15 @@ fn one_that_ails_behind_such_a_queue_is_replaced_all_the_same() {
 
 #[test]
 fn heartbeats_that_are_released_ever_more_slowly_do_not_put_a_takeover_off_for_long() {
-    let mut swarm = pair_with(3, |_| {});
-    run_with_late_heartbeats(&mut swarm, &[ORIGIN], TimeDelta::secs(3), |time| time * 6);
-    assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(TakeoverCause::Delayed));
+    // One that can go on from the log does so at the first long gap.
+    for (has_own_encoder, cause) in [(true, TakeoverCause::Delayed), (false, TakeoverCause::Silent)]
+    {
+        let mut swarm = pair_with(3, |_| {});
+        let (standby, studio) = swarm.origin_at(STANDBY);
+        standby.role.set_max_feed_lag(TimeDelta::ZERO);
+        studio.has_own_encoder = has_own_encoder;
+        swarm.run(TimeDelta::millis(if has_own_encoder { 5_000 } else { 0 }));
+        run_with_late_heartbeats(&mut swarm, &[ORIGIN], TimeDelta::secs(3), |time| time * 6);
+        assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(cause));
+    }
 }

@@ -200,9 +200,9 @@ fn dark_viewers(swarm: &Swarm) -> Vec<SocketAddr> {
 /// The rig checks this only where the epochs are of different origins.
 fn assert_nothing_repeated(swarm: &Swarm) {
     for viewer in &swarm.audience {
-        let played = Vec::from_iter(swarm.hosts[viewer].played().map(|(_, id)| id));
-        for pair in played.windows(2).filter(|pair| pair[0].epoch != pair[1].epoch) {
-            let [last, next] = [0, 1].map(|nth| &swarm.promises.durable[&pair[nth]]);
+        let played = Vec::from_iter(swarm.hosts[viewer].plays());
+        for pair in played.windows(2).filter(|pair| pair[0].id().epoch != pair[1].id().epoch) {
+            let (last, next) = (pair[0], pair[1]);
             assert!(filmed_until(last) < filmed_at(next), "{viewer} saw {} again", next.id());
         }
     }

@@ -25,6 +25,7 @@ mod renditions;
 mod rig;
 mod server_losses;
 mod successors;
+mod takeovers;
 mod tickets;
 mod time;
 mod trackers;

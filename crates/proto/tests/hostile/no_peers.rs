@@ -223,32 +223,26 @@ fn a_viewer_on_a_lease_that_learns_of_a_takeover_from_an_answer_about_peers_asks
         let told = swarm.now.max(lost + TimeDelta::millis(1_200));
         swarm.run(TimeDelta::secs(10));
         let first = swarm.hosts[&viewer].events.iter().find(
-            |(_, event)| matches!(event, Event::Fetch(fetch) if fetch.name.epoch.is_standby()),
+            |(_, event)| matches!(event, Event::Fetch(fetch) if fetch.name.term.is_standby()),
         );
         let waited = first.unwrap().0 - told;
         assert!(waited < TimeDelta::secs(1), "lost at {offset_ms} ms, it waited {waited:?}");
     }
 }
 
-/// An object can be fetched only once it is whole, and only from the origin that made it.
 #[test]
-#[should_panic = "known issue"]
 fn a_viewer_with_no_peers_gets_all_that_others_do_of_an_origin_that_is_lost() {
-    let losses = (0..600).step_by(150).map(|offset_ms| {
+    for offset_ms in (0..600).step_by(150) {
         let mut swarm = pair_with(1, |_| {});
         swarm.join_with_no_peers();
         swarm.gather(0);
         swarm.run(TimeDelta::millis(offset_ms));
+        let since = swarm.now;
         swarm.hosts.remove(&ORIGIN);
         swarm.run(TimeDelta::secs(10));
         assert_all_follow(&swarm, STANDBY);
-        let [with_peers, with_none] = [0, 1].map(|nth| {
-            let mut played = swarm.hosts[&swarm.audience[nth]].played();
-            played.rfind(|(_, id)| !id.epoch.is_standby()).unwrap().1.seq
-        });
-        with_peers.saturating_sub(with_none)
-    });
-    assert_eq!(losses.max(), Some(0), "known issue: it lost the last generations");
+        assert!(swarm.audience.iter().all(|&it| swarm.lost_since(it, since) == TimeDelta::ZERO));
+    }
 }
 
 #[test]
@@ -273,7 +267,7 @@ fn a_viewer_with_no_peers_asks_the_standby_for_a_lease_as_soon_as_it_hears_of_th
             swarm.run(TimeDelta::millis(1));
         }
         swarm.run(TimeDelta::millis(100));
-        let is_standbys = |(_, event): &(_, Event)| matches!(event, Event::Fetch(fetch) if fetch.name.epoch.is_standby());
+        let is_standbys = |(_, event): &(_, Event)| matches!(event, Event::Fetch(fetch) if fetch.name.term.is_standby());
         assert!(swarm.hosts[&viewer].events.iter().any(is_standbys), "lost at {offset_ms} ms");
     }
 }

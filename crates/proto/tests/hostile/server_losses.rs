@@ -102,7 +102,9 @@ fn restart_beside_an_unheard_tracker(disk: Disk, is_in_link: bool) -> (f64, [usi
     let wall_clock = WALL_CLOCK + since.as_micros() as u64 / 1_000_000;
     swarm.start_origin(ORIGIN, (disk != Disk::Empty).then_some(last), wall_clock);
     if disk != Disk::Empty {
+        let log = crate::successors::end_of_log(&swarm);
         swarm.origin().0.role.follow_run(clock);
+        swarm.origin().0.role.recall(&log);
     }
     if is_in_link {
         name_trackers(&mut swarm, ORIGIN);
@@ -150,7 +152,6 @@ fn an_origin_whose_syncs_take_700_ms_keeps_its_place_when_a_write_needs_two() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_takeover_in_a_busy_scene_loses_no_more_than_any_other() {
     let mut swarm = pair_with(0, |_| {});
     for _ in 0..8 {
@@ -173,6 +174,5 @@ fn a_takeover_in_a_busy_scene_loses_no_more_than_any_other() {
     swarm.run(secs(15));
     swarm.assert_all_play();
     let lost = swarm.audience.iter().map(|&it| swarm.lost_since(it, since)).min().unwrap();
-    assert!(lost < secs(4), "{lost:?}");
-    assert!(lost < KEYFRAME_INTERVAL * 2, "known issue: everyone has lost {lost:?}");
+    assert!(lost < KEYFRAME_INTERVAL * 2, "everyone has lost {lost:?}");
 }

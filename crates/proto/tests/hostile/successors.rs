@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use swarmcast_proto::edge::{HttpSources, Lookup, ObjectName, Server};
 use swarmcast_proto::wire::TrackerMessage;
-use swarmcast_proto::{Event, Rate, TimeDelta};
+use swarmcast_proto::{Event, Generation, Rate, TimeDelta};
 
 use crate::failover::{active, assert_all_follow, cut, pair, pair_with};
 use crate::rig::*;
@@ -35,6 +35,12 @@ pub fn join_the_edge(swarm: &mut Swarm, origins: &[SocketAddr]) -> SocketAddr {
     }
     swarm.run(TimeDelta::millis(500));
     viewer
+}
+
+/// What a restarted origin reads back.
+pub fn end_of_log(swarm: &Swarm) -> Vec<Generation> {
+    let is_recent = |it: &&Generation| swarm.now - filmed_at(it) < MAX_DELAY;
+    swarm.promises.durable.values().filter(is_recent).cloned().collect()
 }
 
 /// Only its fetches get through.
@@ -83,6 +89,7 @@ fn it_plays_on_through_a_restart_too_unless_the_terms_have_changed() {
         let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
         silence(&mut swarm, viewer);
         let (last, clock) = (swarm.newest().id().epoch, swarm.origin().0.role.run_clock());
+        let log = end_of_log(&swarm);
         swarm.hosts.remove(&ORIGIN);
         swarm.run(TimeDelta::secs(outage_s));
         swarm.max_delay = max_delay;
@@ -93,6 +100,7 @@ fn it_plays_on_through_a_restart_too_unless_the_terms_have_changed() {
         );
         swarm.origin().0.role.set_edge_budget(BUDGET);
         swarm.origin().0.role.follow_run(clock);
+        swarm.origin().0.role.recall(&log);
         swarm.run(TimeDelta::secs(7));
         assert_eq!(swarm.is_playing(viewer), max_delay.is_none());
     }
@@ -104,21 +112,21 @@ fn only_a_recent_holder_of_the_last_run_is_told_the_new_ones_keys() {
         let mut swarm = Swarm::playing(1);
         let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
         silence(&mut swarm, viewer);
-        let clock = swarm.origin().0.role.run_clock();
-        swarm.start_origin(ORIGIN, None, WALL_CLOCK + 60 + clock_lead_s);
-        swarm.origin().0.role.follow_run(clock);
-        swarm.run(TimeDelta::secs(4));
+        let (clock, log) = (swarm.origin().0.role.run_clock(), end_of_log(&swarm));
         let fetched = swarm.hosts[&viewer].events.iter().filter_map(|it| match &it.1 {
             Event::Fetch(fetch) => Some(fetch.name),
             _ => None,
         });
-        let name = fetched.max_by_key(|it| it.number).unwrap();
-        let mut of_another_run = name;
-        of_another_run.epoch.nonce ^= 1;
-        let names = [name, ObjectName { key: name.key ^ 1, ..name }, of_another_run];
+        let names = Vec::from_iter(fetched);
+        let (old, name) = (names[0], names[names.len() - 1]);
+        swarm.start_origin(ORIGIN, None, WALL_CLOCK + 60 + clock_lead_s);
+        swarm.origin().0.role.follow_run(clock);
+        swarm.origin().0.role.recall(&log);
+        swarm.run(TimeDelta::secs(4));
+        let names = [name, ObjectName { key: name.key ^ 1, ..name }, old];
         let objects = swarm.origin().0.role.objects();
         assert_eq!(
-            names.map(|it| matches!(objects.get(&it), Lookup::Found(_))),
+            names.map(|it| matches!(objects.get(&it), Lookup::Moved(_))),
             [is_told, false, false]
         );
     }
@@ -148,7 +156,9 @@ fn a_viewer_on_the_edge_plays_on_through_a_reboot_without_calling_anyone() {
     let viewer = join_the_edge(&mut swarm, &[ORIGIN]);
     silence(&mut swarm, viewer);
     let wall_clock = WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000;
+    let log = end_of_log(&swarm);
     swarm.start_origin(ORIGIN, Some(swarm.newest().id().epoch), wall_clock);
+    swarm.origin().0.role.recall(&log);
     swarm.origin().0.role.set_edge_budget(BUDGET);
     swarm.run(TimeDelta::secs(7));
     let has_played_on = swarm.is_playing(viewer);

@@ -51,7 +51,7 @@ fn refusal(swarm: &Swarm, viewer: std::net::SocketAddr) -> Option<(Instant, Vers
 #[test]
 fn a_swarm_plays_while_a_newer_release_sends_kinds_and_fields_that_the_older_does_not_know() {
     let mut swarm = Swarm::default();
-    swarm.params = release(2, 3);
+    swarm.params = release(3, 4);
     swarm.start_origin(ORIGIN, None, WALL_CLOCK);
     let signed = SignedExtensions::default().with(FUTURE_TAG, &[7; 200]).unwrap();
     let (origin, _) = swarm.origin();
@@ -64,7 +64,7 @@ fn a_swarm_plays_while_a_newer_release_sends_kinds_and_fields_that_the_older_doe
             .into(),
     }));
     for is_newer in [false, true].repeat(6) {
-        swarm.params = if is_newer { release(2, 3) } else { release(2, 2) };
+        swarm.params = if is_newer { release(3, 4) } else { release(3, 3) };
         let viewer = swarm.join();
         if let (true, Program::Viewer(node)) = (is_newer, &mut swarm.host(viewer).program) {
             node.role_mut().rewrite = Some(Box::new(as_a_later_release));
@@ -90,11 +90,11 @@ fn a_swarm_plays_while_a_newer_release_sends_kinds_and_fields_that_the_older_doe
 #[test]
 fn a_viewer_with_no_version_in_common_is_told_which_side_must_upgrade() {
     let mut swarm = Swarm::default();
-    swarm.params = release(3, 4);
+    swarm.params = release(4, 5);
     swarm.start_origin(ORIGIN, None, WALL_CLOCK);
     swarm.gather(2);
     for (params, expected) in
-        [(release(2, 2), VersionMismatch::TooOld), (release(5, 6), VersionMismatch::TooNew)]
+        [(release(3, 3), VersionMismatch::TooOld), (release(6, 7), VersionMismatch::TooNew)]
     {
         swarm.params = params;
         let (viewer, asked) = (swarm.join(), swarm.now);
@@ -110,7 +110,7 @@ fn a_viewer_with_no_version_in_common_is_told_which_side_must_upgrade() {
 #[test]
 fn viewers_are_told_to_upgrade_when_the_origin_comes_back_as_a_later_release() {
     let mut swarm = Swarm::playing(4);
-    swarm.params = release(3, 3);
+    swarm.params = release(4, 4);
     let last_epoch = swarm.newest().id().epoch;
     swarm.start_origin(ORIGIN, Some(last_epoch), WALL_CLOCK + 10);
     swarm.run(TimeDelta::secs(8));

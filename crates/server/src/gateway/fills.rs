@@ -84,7 +84,7 @@ mod tests {
 
     fn name() -> ObjectName {
         ObjectName {
-            epoch: Default::default(),
+            term: Default::default(),
             span: swarmcast_proto::edge::Span::Of4,
             number: 0,
             key: 0,

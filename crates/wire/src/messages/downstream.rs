@@ -299,9 +299,9 @@ pub fn generation_of(message: &[u8]) -> Option<(u8, u16)> {
         DownstreamBody::Coded(coded) => Some((down.status.epoch, coded.header.seq.0)),
         DownstreamBody::Manifests(manifests) => manifests
             .iter()
-            .map(|manifest| manifest.id)
+            .map(Manifest::number)
             .max()
-            .map(|id| (id.epoch.tag(), id.seq as u16)),
+            .map(|number| (number.term.tag(), number.seq as u16)),
         _ => None,
     }
 }

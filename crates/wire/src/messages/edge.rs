@@ -1,7 +1,7 @@
 //! Asking the origin for a lease on fetching over HTTP.
 
 use crate::format::{Bits, Field, Message, Micros, Millis, Reader, wire_code, wire_struct};
-use crate::{GenerationId, Rate, TimeDelta};
+use crate::{Epoch, GenerationId, Rate, TimeDelta};
 
 wire_code! {
     /// Why a viewer wants to fetch. Earlier ones come first when the budget is short.
@@ -188,6 +188,8 @@ wire_struct! {
         pub keys: ObjectKeys,
         /// The latest generation that the origin has made durable.
         pub newest: GenerationId,
+        /// The term that signed it, by which objects are named.
+        pub term: Epoch,
         /// The generation to start at.
         pub start: u32,
         /// An earlier keyframe if there is one, for a viewer that has missed something and would
@@ -199,12 +201,15 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// The body of the object that leads a lease on the edge to the next run. Like a `Grant`, it need not be signed.
+    /// The body of the answer, with status 410, to a request for an object that its term never finished.
+    /// Like a `Grant`, it need not be signed.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-    pub struct Successor {
-        /// That run's first generation, in the lease's rendition.
-        pub first: GenerationId,
-        /// The secrets needed to name its objects.
+    pub struct Moved {
+        /// The epoch in which the broadcast goes on, with the object's rendition.
+        pub epoch: Epoch,
+        /// The term that writes it.
+        pub term: Epoch,
+        /// If that is another epoch, the secrets needed to name its first objects. Otherwise they are 0.
         pub keys: ObjectKeys,
     }
 }
@@ -271,7 +276,5 @@ wire_struct! {
         pub is_ts: bool = 13,
         /// With a page's head start: how many bytes come before `start` in its object, or zero if that is not known.
         pub start_offset: u32 = 14,
-        /// With a place on the edge: the lower half of the key in the name of a `Successor`.
-        pub successor_key: u32 = 60,
     }
 }

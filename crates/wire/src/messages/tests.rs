@@ -234,9 +234,9 @@ prop_compose! {
         let (duration, interval) = (TimeDelta::millis(millis.into()), TimeDelta::micros(millis.into()));
         let terms = LeaseTerms { rate: Rate::bytes_per_sec(rate.into()), burst, duration };
         let (keys, newest) = (ObjectKeys { span: Span::ALL[seq as usize % Span::ALL.len()], period, current, next }, GenerationId { epoch, seq });
-        let grant = Grant { server: Server::Edge, terms, keys, newest, start, resume: start / 2, interval };
+        let grant = Grant { server: Server::Edge, terms, keys, newest, term: epoch, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
-        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32, successor_key: burst })
+        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32 })
     }
 }
 
@@ -256,6 +256,12 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                 let (durable_frames, has_input) = (stamp >> 20, echo & 1 > 0);
                 TrackerMessage::Heartbeat(Heartbeat {
                     line: (echo & 1024 > 0).then_some(epoch),
+                    followers: (echo >> 40) as u32,
+                    outranks: (echo & 2048 > 0).then_some(epoch),
+                    disk_wait_ms: (stamp >> 50) as u32,
+                    is_sequel: echo & 4096 > 0,
+                    is_deaf: echo & 8192 > 0,
+                    is_input_over: echo & 16384 > 0,
                     epoch,
                     is_active,
                     stamp,

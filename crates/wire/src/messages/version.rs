@@ -26,7 +26,7 @@ pub enum VersionMismatch {
 
 impl Versions {
     /// Those that this code speaks.
-    pub const SUPPORTED: Self = Self { oldest: 2, newest: 2 };
+    pub const SUPPORTED: Self = Self { oldest: 3, newest: 3 };
 
     /// The version to use with a node that speaks `theirs`.
     pub fn negotiate(self, theirs: Self) -> Result<u8, VersionMismatch> {

@@ -22,6 +22,7 @@ pub struct Viewer {
 pub struct Event {
     pub event: String,
     pub generation: String,
+    pub epoch: String,
     pub rendition: Option<u8>,
     pub hash: Option<String>,
     pub bytes: Option<usize>,
@@ -99,7 +100,8 @@ impl Viewer {
         assert!(!self.has_reported("late"), "a write ended beyond the limit on delay");
         let played = self.played();
         assert_eq!(played[0].keyframe, Some(true));
-        assert!(played.is_sorted_by(|a, b| a.generation < b.generation), "out of order");
+        let place = |it: &Event| format!("{}{}", it.epoch, &it.generation[it.epoch.len()..]);
+        assert!(played.is_sorted_by(|a, b| place(a) < place(b)), "out of order");
         for event in played {
             let bytes = output.split_off(..event.bytes.unwrap()).expect("output is missing");
             assert_eq!(Some(blake3::hash(bytes).to_string()), event.hash);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::{GenerationId, Instant};
+use swarmcast_proto::{Epoch, GenerationId, Instant};
 
 use crate::emulation::record::{SessionRecord, Sessions};
 use crate::observation::{Fingerprint, Stamped, ViewerObservation};
@@ -47,13 +47,13 @@ struct Track {
 }
 
 /// Sorts the verifications before the plays, and each by generation.
-type Key = (bool, GenerationId, Option<(Fingerprint, bool)>);
+type Key = (bool, GenerationId, Option<(Epoch, Fingerprint, bool)>);
 
 fn key_of(seen: &ViewerObservation) -> Option<Key> {
     match *seen {
         ViewerObservation::Verified { id } => Some((false, id, None)),
-        ViewerObservation::Played { id, bytes, interrupted } => {
-            Some((true, id, Some((bytes, interrupted))))
+        ViewerObservation::Played { id, term, bytes, interrupted } => {
+            Some((true, id, Some((term, bytes, interrupted))))
         }
         _ => None,
     }
@@ -136,7 +136,6 @@ pub fn unpack(columns: Columns) -> Option<Sessions> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use swarmcast_proto::Epoch;
 
     use super::*;
 
@@ -147,6 +146,7 @@ mod tests {
             1 => ViewerObservation::Skipped { from: id, until: id },
             _ => ViewerObservation::Played {
                 id,
+                term: id.epoch,
                 bytes: Fingerprint::of(&[bytes]),
                 interrupted: kind == 2,
             },

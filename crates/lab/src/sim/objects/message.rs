@@ -31,17 +31,20 @@ impl Request {
         Some(Self { name, range: number().zip(number()).map(|(start, end)| start..end) })
     }
 
-    /// Sends the part of `object` that was asked for, or else the status.
+    /// Sends the part of `object` that was asked for, or else a status and its body.
     pub fn answer(
         &self,
         now: Instant,
         socket: Socket,
-        object: Result<&[u8], u16>,
+        object: Result<&[u8], (u16, &[u8])>,
         https: &mut Https,
     ) {
         let (status, object) = match object {
             Ok(object) => (if self.range.is_some() { 206 } else { 200 }, object),
-            Err(status) => (status, &[][..]),
+            Err((status, body)) => {
+                let message = [&status.to_be_bytes(), body].concat();
+                return https.send(now, socket, &message, RESPONSE_HEADER_BYTES);
+            }
         };
         let Range { start, end } = self.range.clone().unwrap_or(0..usize::MAX);
         let range = start.min(object.len())..end.min(object.len());

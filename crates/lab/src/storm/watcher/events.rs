@@ -8,6 +8,8 @@ pub struct Event {
     event: String,
     #[serde(deserialize_with = "generation")]
     pub generation: GenerationId,
+    /// The `epoch` in `generation` is its term.
+    pub epoch: Option<String>,
     /// It is set for a gap whose generations are not listed.
     pub until: Option<String>,
     pub hash: Option<String>,

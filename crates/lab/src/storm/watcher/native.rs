@@ -50,9 +50,15 @@ fn judge(
         let is_counted = u64::from(storm.contains(&time_of(play)));
         record.played += is_counted;
         let Some(last) = last_play.replace(play) else { continue };
-        if play.generation <= last.generation {
+        let is_same_epoch = play.generation.epoch == last.generation.epoch
+            || (play.epoch.is_some() && play.epoch == last.epoch);
+        let rises = match is_same_epoch {
+            true => play.generation.seq > last.generation.seq,
+            false => play.generation > last.generation,
+        };
+        if !rises {
             record.violations.out_of_order += 1;
-        } else if play.generation.epoch == last.generation.epoch {
+        } else if is_same_epoch {
             let gap = u64::from(play.generation.seq - last.generation.seq - 1);
             let is_told = skips.len() as u64 >= gap || skips.iter().any(|it| it.until.is_some());
             record.violations.unreported_skip += u64::from(!is_told);

@@ -49,7 +49,7 @@ fn a_faster_stream_has_wider_objects_and_a_key_opens_only_those_of_its_span() {
     let (narrow, wide) =
         (push(0, 2_000), (1..32).map(|seq| push(seq, 8_000)).collect::<Vec<_>>()[30]);
     let seqs =
-        |span, key| match maker.store().get(&ObjectName { epoch: EPOCH, span, number: 1, key }) {
+        |span, key| match maker.store().get(&ObjectName { term: EPOCH, span, number: 1, key }) {
             Lookup::Found(object) => records(&object).map(|(it, _)| it.id.seq).collect(),
             _ => Vec::new(),
         };
@@ -104,6 +104,26 @@ fn a_restart_never_gives_one_name_two_contents() {
 }
 
 #[test]
+fn nor_does_a_takeover_though_the_objects_keys_stay() {
+    let before = store_of(EPOCH, 12);
+    let answers = [0, 1, 2].map(|it| before.get(&before.name(it)));
+    let mut after = before.clone();
+    term_after(&generation(EPOCH, 5, 100), term(1), 6)
+        .into_iter()
+        .for_each(|it| _ = after.push(it));
+    assert_eq!(after.get(&before.name(0)), answers[0]);
+    for number in [1, 2] {
+        let Lookup::Moved(body) = after.get(&before.name(number)) else { panic!("{number}") };
+        let moved: crate::wire::Moved = crate::wire::format::Reader::new(&body).field().unwrap();
+        assert_eq!((moved.term, moved.keys.current), (term(1), 0));
+    }
+    let Lookup::Found(object) = after.get(&ObjectName { term: term(1), ..before.name(1) }) else {
+        panic!("it is whole")
+    };
+    assert!(records(&object).map(|(it, _)| it.term()).eq([EPOCH, EPOCH, term(1), term(1)]));
+}
+
+#[test]
 fn a_key_opens_only_the_objects_of_its_period() {
     let store = store_of(EPOCH, (OBJECTS_PER_KEY + 1) * GENERATIONS);
     let [old, new] = [OBJECTS_PER_KEY - 1, OBJECTS_PER_KEY].map(|number| store.name(number));
@@ -119,7 +139,7 @@ proptest! {
         (span, number) in (prop::sample::select(&Span::ALL), 0..1_000_000_000_u32),
         (at, extra) in (any::<prop::sample::Index>(), "[0+./?A-]"),
     ) {
-        let name = ObjectName { epoch: Epoch { count, nonce, rendition }, span, number, key };
+        let name = ObjectName { term: Epoch { count, nonce, rendition }, span, number, key };
         let mut path = name.to_string();
         prop_assert_eq!(path.parse(), Ok(name));
         path.insert_str(at.index(path.len() + 1), &extra);

@@ -1,9 +1,9 @@
 //! A viewer's lease: asking for one, and keeping to its terms.
 
-use crate::edge::{FETCH_TIMEOUT, ObjectName, Purpose, Server, lease_length, successor};
+use crate::edge::{FETCH_TIMEOUT, Purpose, Server, lease_length};
 use crate::token_bucket::TokenBucket;
-use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Place, Successor};
-use crate::{Epoch, Instant, TimeDelta};
+use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Moved, Place};
+use crate::{Epoch, GenerationId, Instant, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
 const RETRY: TimeDelta = TimeDelta::secs(1);
@@ -22,7 +22,6 @@ pub(in crate::viewer) struct Lease {
     counted_until: Instant,
     /// If it has been carried over to another run, when it is to show its place there.
     shows_place: Instant,
-    successor_key: u32,
     pub is_whole_stream: bool,
     /// The latest grant was the first, and of a quick start.
     is_first_start: bool,
@@ -77,7 +76,6 @@ impl Lease {
             ends: Instant::LONG_AGO,
             counted_until: Instant::LONG_AGO,
             shows_place: Instant::NEVER,
-            successor_key: 0,
             is_whole_stream: false,
             is_first_start: false,
             bucket: TokenBucket::new(0.0, now),
@@ -114,9 +112,9 @@ impl Lease {
         self.is_first_start && now < self.ends
     }
 
-    /// The server and the epoch of the latest grant.
+    /// The server and the term of the latest grant.
     pub fn source(&self) -> Option<(Server, Epoch)> {
-        self.grant.map(|grant| (grant.server, grant.newest.epoch))
+        self.grant.map(|grant| (grant.server, grant.term))
     }
 
     /// The bytes that may be fetched now, those under way included.
@@ -189,7 +187,9 @@ impl Lease {
 
     /// The grant and the place of a lease that could go on in another run.
     fn portable(&self, now: Instant) -> Option<(Grant, Place)> {
-        self.grant.zip(self.place).filter(|_| self.successor_key != 0 && now < self.counted_until)
+        self.grant
+            .zip(self.place)
+            .filter(|(_, place)| place.server == Server::Edge && now < self.counted_until)
     }
 
     /// Whether to leave its tracker alone after this much `silence`, which all holders may be hearing.
@@ -198,20 +198,24 @@ impl Lease {
             && self.portable(now + lease_length::RENEWAL_LEAD).is_some()
     }
 
-    /// Where the origin that made its run, or else the other, would say what has followed that.
-    pub fn successor_name(&self, now: Instant, of_own: bool) -> Option<ObjectName> {
-        let (grant, place) = self.portable(now)?;
-        let of_standby = grant.newest.epoch.is_standby() == of_own;
-        Some(successor::name(&grant, (&place, self.successor_key), of_standby))
+    /// Names objects by this `term` from now on, if it is a higher one of the grant's `epoch`. Returns whether it is.
+    pub fn follow_term(&mut self, now: Instant, epoch: Epoch, term: Epoch) -> bool {
+        let grant = self.grant.as_mut().filter(|it| it.newest.epoch == epoch && it.term < term);
+        let Some(former) = grant.map(|it| std::mem::replace(&mut it.term, term)) else {
+            return false;
+        };
+        if former.is_standby() != term.is_standby() && self.place.is_some() {
+            self.shows_place = self.shows_place.min(now + self.turn());
+        }
+        true
     }
 
-    /// Goes on in the `next` run on the same terms, unless it is there already. Returns the grant as it now stands.
-    pub fn carry_over(&mut self, now: Instant, next: Successor) -> Option<Grant> {
-        let (Successor { first, keys }, (old, _)) = (next, self.portable(now)?);
-        let epoch = old.newest.epoch;
-        (first.epoch > epoch && first.epoch.rendition == epoch.rendition && first.seq == 0)
-            .then_some(())?;
-        self.grant = Some(Grant { keys, newest: first, start: 0, resume: 0, ..old });
+    /// Goes on in the `next` epoch on the same terms, unless it is there already. Returns the grant as it now stands.
+    pub fn carry_over(&mut self, now: Instant, next: Moved) -> Option<Grant> {
+        let (Moved { epoch, term, keys }, (old, _)) = (next, self.portable(now)?);
+        (epoch > old.newest.epoch && epoch.rendition == old.term.rendition).then_some(())?;
+        let newest = GenerationId { epoch, seq: 0 };
+        self.grant = Some(Grant { keys, newest, term, start: 0, resume: 0, ..old });
         (self.ends, self.shows_place) = (self.counted_until, now + self.turn());
         self.grant
     }
@@ -371,7 +375,6 @@ impl Lease {
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
         (self.counted_until, self.shows_place) = (self.ends, Instant::NEVER);
         self.note_on_air();
-        self.successor_key = response.successor_key;
         (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
         (self.drawn_before, self.place, self.is_revoked) = (self.drawn, response.place, false);
         Some(grant)
@@ -381,9 +384,9 @@ impl Lease {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Rate;
     use crate::fixtures::{EPOCH, NEXT_EPOCH, at};
     use crate::wire::{LeaseTerms, ObjectKeys, Span};
-    use crate::{GenerationId, Rate};
 
     /// That of the `nth` of so many `holders`.
     fn lease(nth: u32, holders: u32) -> Lease {
@@ -391,7 +394,16 @@ mod tests {
             (Rate::kbps(2_000), Server::Edge, GenerationId { epoch: EPOCH, seq: 0 });
         let terms = LeaseTerms { rate, burst: 0, duration: TimeDelta::secs(120) };
         let keys = ObjectKeys { span: Span::Of4, period: 0, current: 1, next: 2 };
-        let grant = Grant { server, terms, keys, newest, start: 0, resume: 0, interval: RETRY };
+        let grant = Grant {
+            server,
+            terms,
+            keys,
+            newest,
+            term: EPOCH,
+            start: 0,
+            resume: 0,
+            interval: RETRY,
+        };
         let all_places = rate.scaled(holders.into());
         let place =
             Place { seniority: 0, run: 0, server, rendition: 0, rate, all_places, date: 0, tag: 0 };
@@ -399,7 +411,6 @@ mod tests {
             grant: Some(grant),
             place: Some(place),
             counted_until: at(120_000),
-            successor_key: 1,
             ..Lease::new(u32::MAX / holders * nth, at(0))
         }
     }
@@ -427,8 +438,8 @@ mod tests {
         };
         fetch_video(&mut lease);
         lease.requests += 3;
-        let (first, keys) = (GenerationId { epoch: NEXT_EPOCH, seq: 0 }, lease.grant.unwrap().keys);
-        lease.carry_over(at(0), Successor { first, keys }).unwrap();
+        let keys = lease.grant.unwrap().keys;
+        lease.carry_over(at(0), Moved { epoch: NEXT_EPOCH, term: NEXT_EPOCH, keys }).unwrap();
         fetch_video(&mut lease);
         let told = lease.describe(at(0), (Purpose::NoPath, true), Server::Edge, false);
         assert_eq!((told.unbilled_bytes, told.unbilled_requests), (1_000, 4));

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use crate::edge::Response;
 use crate::edge::object::{MAX_RECORD_LEN, max_object_len, record_cost, record_len, records};
-use crate::edge::{Response, Span};
 use crate::viewer::receive::Receiver;
+use crate::wire::Grant;
 use crate::{Epoch, Generation, GenerationId, Manifest, StreamKey};
 
 #[derive(Clone)]
@@ -23,13 +24,15 @@ impl Part {
     /// What to fetch to get generations `seqs`, which lie in one object. With `may_complete`, one
     /// generation that is partly here is completed with as many source blocks as it lacks.
     pub fn covering(
-        (epoch, span): (Epoch, Span),
+        (epoch, grant): (Epoch, &Grant),
         seqs: Range<u32>,
         may_complete: bool,
         receiver: &Receiver,
     ) -> Self {
+        let span = grant.keys.span;
         let (object, cache) = (span.object_of(seqs.start), &receiver.cache);
-        let manifest = |seq| cache.manifest(seq).filter(|_| cache.epoch() == epoch);
+        // Another term's manifests may have other lengths.
+        let manifest = |seq| cache.manifest(seq).filter(|_| cache.term() == grant.term);
         let offset = |end: u32| -> Option<usize> {
             (object.start..end).map(|seq| Some(record_len(manifest(seq)?))).sum()
         };

@@ -1,4 +1,4 @@
-//! Telling an origin that it broadcasts in an epoch below one that we have followed. See journal 341.
+//! Telling an origin that it broadcasts in an epoch or a term below one that we have followed. See journal 341.
 //!
 //! A viewer never goes back to an earlier epoch, so it would get nothing from that origin. Parents
 //! pass the news on, but a viewer may have none, or may have joined afresh since it saw the later one.
@@ -16,10 +16,14 @@ pub(in crate::viewer) struct LatestEpoch {
     shown: Option<Instant>,
 }
 
+fn rank(manifest: &Manifest) -> (Epoch, Epoch) {
+    (manifest.id.epoch.run(), manifest.term().run())
+}
+
 impl LatestEpoch {
     /// Takes in a genuine manifest.
     pub fn note(&mut self, manifest: &Manifest) {
-        if self.proof.as_ref().is_none_or(|it| it.id.epoch.run() < manifest.id.epoch.run()) {
+        if self.proof.as_ref().is_none_or(|it| rank(it) < rank(manifest)) {
             self.proof = Some(Box::new(manifest.clone()));
         }
     }
@@ -28,19 +32,20 @@ impl LatestEpoch {
         self.proof.as_deref()
     }
 
-    /// An origin is broadcasting in `epoch`. If that is not the latest, it is shown the proof.
+    /// An origin is broadcasting in this `epoch` and `term`. If that is not the latest, it is shown the proof.
     pub fn on_live(
         &mut self,
         now: Instant,
         epoch: Epoch,
+        term: Epoch,
         trackers: &TrackerClient,
         net: &mut impl Net,
     ) {
-        if let Some(proof) = self.proof.as_ref().filter(|it| it.id.epoch.run() > epoch.run())
+        if let Some(proof) = self.proof.as_ref().filter(|it| rank(it) > (epoch.run(), term.run()))
             && self.shown.is_none_or(|shown| now - shown >= REPEAT)
         {
             self.shown = Some(now);
-            trackers.send_stale_epoch(epoch, proof.clone(), net);
+            trackers.send_stale_epoch(term, proof.clone(), net);
         }
     }
 }

@@ -62,8 +62,7 @@ impl Objects {
 
     /// Returns whether `grant` is of use, which one for other objects is not.
     pub fn renew(&mut self, now: Instant, grant: Grant, asked: Instant) -> bool {
-        let is_of_use = grant.newest.epoch == self.grant.newest.epoch
-            && grant.keys.span == self.grant.keys.span;
+        let is_of_use = grant.term == self.grant.term && grant.keys.span == self.grant.keys.span;
         if is_of_use {
             self.tokens(now);
             self.grant = Grant { start: self.grant.start, ..grant };
@@ -123,7 +122,7 @@ impl Objects {
         self.all.push(Object {
             began: now,
             heard: None,
-            next: GenerationId { epoch: name.epoch, seq },
+            next: GenerationId { epoch: grant.newest.epoch, seq },
             end: seqs.end,
             rest: Vec::new(),
             cost: 0,

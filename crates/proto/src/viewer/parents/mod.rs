@@ -198,6 +198,13 @@ impl Parents {
         self.iter().any(|(_, it)| it.is_origin())
     }
 
+    /// The origin at `writer` has taken over, so the other's silence need not be waited out.
+    pub fn on_takeover(&mut self, now: Instant, writer: SocketAddr) {
+        let replaced =
+            self.iter_mut().filter(|(_, it)| it.is_origin() && it.contact().address != writer);
+        replaced.for_each(|(_, it)| it.presume_quiet(now));
+    }
+
     /// How many lanes they have agreed to, in all.
     pub fn granted(&self) -> u8 {
         self.iter().map(|(_, it)| it.granted().count()).sum()

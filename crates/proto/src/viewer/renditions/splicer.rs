@@ -24,7 +24,9 @@ pub(crate) struct Position(Epoch, TimeDelta);
 
 impl Position {
     pub fn of(manifest: &Manifest) -> Self {
-        Self(manifest.id.epoch.run(), manifest.time)
+        // A term whose feed lags gives later dates to the same video.
+        let lag = manifest.later_term().map_or(TimeDelta::ZERO, |_| manifest.feed_lag());
+        Self(manifest.id.epoch.run(), manifest.time - lag)
     }
 
     pub fn plus(self, time: TimeDelta) -> Self {

@@ -28,11 +28,9 @@ use crate::connection::unconnected_payload;
 use crate::edge::{Purpose, Server};
 use crate::tuning::LANES;
 use crate::wire::{
-    PeerResponse, ProvenAddress, RequestHeader, ScreenReport, Successor, TrackerMessage,
+    Moved, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerMessage,
 };
-use crate::{
-    Carrier, Epoch, GenerationId, Instant, LinkProfile, Net, Params, PeerKey, StreamKey, TimeDelta,
-};
+use crate::{Carrier, Epoch, Instant, LinkProfile, Net, Params, PeerKey, StreamKey, TimeDelta};
 
 /// From admission until a browser has opened a link and measured its uplink on it.
 const MEASURING_TIME: TimeDelta = TimeDelta::millis(1_200);
@@ -175,8 +173,7 @@ impl ScriptedViewer {
     /// Returns whether it has followed a takeover.
     pub fn on_stream(&mut self, now: Instant, epoch: Epoch) -> bool {
         if let Some(grant) = self.lease.current(now) {
-            let first = GenerationId { epoch, seq: 0 };
-            self.lease.carry_over(now, Successor { first, keys: grant.keys });
+            self.lease.carry_over(now, Moved { epoch, term: epoch, keys: grant.keys });
         }
         let before = self.epoch;
         if !self.parents.is_empty() && epoch > self.epoch {

@@ -17,6 +17,7 @@ fn grant(rate: Rate) -> Grant {
         terms: LeaseTerms { rate, burst: 0, duration: TimeDelta::secs(5) },
         keys: ObjectKeys { span: crate::edge::Span::Of4, period: 0, current: 1, next: 2 },
         newest: GenerationId { epoch: EPOCH, seq: 31 },
+        term: EPOCH,
         start: 20,
         resume: 0,
         interval: PERIOD,
@@ -41,7 +42,6 @@ fn reply(decision: EdgeDecision) -> Vec<u8> {
         is_starved: false,
         is_ts: false,
         start_offset: 0,
-        successor_key: 0,
     };
     unconnected_datagram(&TrackerMessage::EdgeResponse(response).write())
 }

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::edge::{
-    FETCH_TIMEOUT, Fetch, HOLD_TIME, HttpSources, Lookup, Response, Server,
-};
+use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Lookup, Response, Server};
 use swarmcast_proto::{Event, Instant, Params, Rate, TimeDelta};
 
 use super::{Datagram, LATENCY, ORIGIN, Program, STANDBY, Swarm};
+
+/// An edge tries the other origin after this long without an answer.
+const EDGE_PATIENCE: TimeDelta = TimeDelta::secs(1);
 
 pub struct Request {
     began: Instant,
@@ -65,10 +66,17 @@ impl Swarm {
             return Some(Response::default());
         }
         let (waited, to) = (self.now - *began, *viewer);
-        let from = if fetch.name.epoch.is_standby() { STANDBY } else { ORIGIN };
+        let is_second_try =
+            self.has_standby && fetch.server == Server::Edge && waited >= EDGE_PATIENCE;
+        let waited = if is_second_try { waited - EDGE_PATIENCE } else { waited };
+        let from = if fetch.name.term.is_standby() != is_second_try { STANDBY } else { ORIGIN };
         let host = self.hosts.get(&from).filter(|it| !it.paused && waited >= LATENCY * 2)?;
         let Program::Origin(node, _) = &host.program else { return None };
-        let lookup = node.role().role.objects().get(&fetch.name);
+        let objects = node.role().role.objects();
+        let (lookup, hold_time) = (objects.get(&fetch.name), objects.hold_time());
+        if let Lookup::Found(body) = &lookup {
+            self.promises.on_served(fetch.name, body);
+        }
         let probe = Datagram { from, to, bytes: Vec::new() };
         if self.meddler.as_mut().is_some_and(|it| it(probe).is_empty()) {
             return None;
@@ -79,8 +87,8 @@ impl Swarm {
                 let part = body.iter().take(range.end).skip(range.start);
                 Some(Response { status: 206, body: part.copied().collect() })
             }
-            (Lookup::Soon, _) if waited < HOLD_TIME => None,
-            _ => Some(Response { status: lookup.status(), body: Vec::new() }),
+            (Lookup::Soon, _) if waited < hold_time => None,
+            _ => Some(Response { status: lookup.status(), body: lookup.body().into() }),
         }
     }
 }

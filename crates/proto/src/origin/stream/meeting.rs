@@ -1,0 +1,85 @@
+//! Which of two origins goes on, when they find that both write one epoch. See journal 4501.
+//!
+//! Only the one with the lower term decides, so the two cannot disagree. It gives way, unless more
+//! viewers follow it. It then takes a term above the other's, which gives way without counting again.
+
+use crate::wire::Heartbeat;
+use crate::{Epoch, Instant, TimeDelta};
+
+/// For this long after we have stood still, what we know of our viewers is out of date.
+const WAKING: TimeDelta = TimeDelta::secs(2);
+/// A viewer that lives on leases calls about this often.
+const CALL_MEMORY: TimeDelta = TimeDelta::secs(26);
+
+/// What an active origin is to do about the other's higher term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    GiveWay,
+    /// Go on from our own log, in a term above this one.
+    Outrank(Epoch),
+}
+
+#[derive(Default)]
+pub(super) struct Meeting {
+    /// How many viewers in our swarms follow our term.
+    pub in_swarms: f64,
+    /// Requests for leases since the origins were last in agreement, fading, and as of when.
+    calls: (f64, Instant),
+    /// When we last woke from a standstill.
+    pub woke: Option<Instant>,
+    /// When a viewer first showed us a higher term, of which the other origin has told us nothing.
+    pub outbid: Option<Instant>,
+    /// See [`Heartbeat::outranks`].
+    pub outranks: Option<Epoch>,
+}
+
+impl Meeting {
+    /// One origin leads, and the other stands by.
+    pub fn on_agreement(&mut self) {
+        *self = Self { in_swarms: self.in_swarms, woke: self.woke, ..Self::default() };
+    }
+
+    pub fn on_lease_request(&mut self, now: Instant) {
+        self.calls = (self.calls(now) + 1.0, now);
+    }
+
+    fn calls(&self, now: Instant) -> f64 {
+        let (count, as_of) = self.calls;
+        count / (1.0 + (now - as_of).as_secs_f64().max(0.0) / CALL_MEMORY.as_secs_f64())
+    }
+
+    /// See [`Heartbeat::followers`].
+    pub fn followers(&self, now: Instant) -> u32 {
+        if self.woke.is_some_and(|it| now - it < WAKING) {
+            0
+        } else {
+            (self.in_swarms + self.calls(now)).round() as u32
+        }
+    }
+
+    /// Takes a new heartbeat of a partner that is active in a higher term than `ours`.
+    pub fn judge(&self, now: Instant, ours: Epoch, theirs: &Heartbeat) -> Verdict {
+        match self.followers(now) > theirs.followers && theirs.outranks != Some(ours) {
+            true => Verdict::Outrank(theirs.epoch),
+            false => Verdict::GiveWay,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{EPOCH, at, term};
+
+    fn verdict(ours: f64, theirs: Heartbeat) -> Verdict {
+        Meeting { in_swarms: ours, ..Meeting::default() }.judge(at(0), EPOCH, &theirs)
+    }
+
+    #[test]
+    fn the_lower_term_goes_on_only_with_more_followers_and_only_once() {
+        let theirs = Heartbeat { epoch: term(1), followers: 5, ..Heartbeat::default() };
+        assert_eq!(verdict(5.0, theirs), Verdict::GiveWay);
+        assert_eq!(verdict(6.0, theirs), Verdict::Outrank(term(1)));
+        assert_eq!(verdict(6.0, Heartbeat { outranks: Some(EPOCH), ..theirs }), Verdict::GiveWay);
+    }
+}
