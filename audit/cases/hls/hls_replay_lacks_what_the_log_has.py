@@ -20,8 +20,8 @@ def trial(name):
         site.process["A"].terminate()
         site.process["A"].wait(20)
         if name == "damaged":
-            lines = Path(site.data("A"), "hls-index").read_bytes().split(b"\n")
-            Path(site.data("A"), "hls-index").write_bytes(b"\n".join([*lines[:5], b"#" + lines[5][1:], *lines[6:]]))
+            index = Path(site.data("A"), "hls-index")
+            index.write_bytes(b"#" + index.read_bytes()[1:])
         site.start("A", "--rewind 1h")
     if not wait_for(lambda: "plays the replay" in site.said("A"), 50):
         failed(f"{name} did not end")

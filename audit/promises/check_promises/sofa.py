@@ -193,7 +193,7 @@ def televisions(binary, seed):
         ),
         ("P247", set(reasons) == {(503, "full")} if reasons else None, f"the crowd's refusals: {dict(reasons)}"),
         ("P54 P247", not lost, f"{len(lost)} of {len(playing)} players were lost at the takeover {lost or ''}"),
-        ("P281", breaks == {1}, f"they saw {breaks} discontinuities"),
+        ("P281", breaks == {0}, f"they saw {breaks} discontinuities"),
         # The takeover's 5 s, and a segment on each side of it.
         ("P281", max(waits) < 9, f"they waited up to {max(waits):.1f} s for a segment"),
         ("P248", figure == len(playing), f"/metrics had {figure} players, and {len(playing)} played"),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmcast_node::{Egress, Socket, Udp, WebRtc};
-use swarmcast_server::gateway::{Gateway, GatewayConfig, Hls, Objects};
+use swarmcast_server::gateway::{Gateway, GatewayConfig, Hls, HlsAuthority, Objects};
 use swarmcast_server::monitor::{Access, Monitor};
 
 /// Longer than any of the gateway's own timeouts for a request.
@@ -23,7 +23,9 @@ pub fn start_gateway() -> (WebRtc, SocketAddr, Arc<Gateway>) {
     let address = listener.local_addr().unwrap();
     let mut node = WebRtc::new(Udp::bind((address.ip(), 0).into()).unwrap(), 0, None).unwrap();
     let mut objects = Objects::new("key");
-    objects.hls = Some(Hls::default());
+    let (key, no_log) = (crate::key(), std::path::Path::new("/dev/null"));
+    let link = format!("swarmcast://{}@a:1", hex::encode(key.stream().0)).parse().unwrap();
+    objects.hls = Some(Hls::new(&link, &key, HlsAuthority::of(&key), no_log, objects.past.clone()));
     let gateway = Gateway::open(
         &mut node,
         GatewayConfig {

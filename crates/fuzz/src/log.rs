@@ -134,7 +134,12 @@ pub fn archive(input: &[u8]) {
         fs::write(path, frame(&[&len.to_le_bytes(), header, &table].concat())).unwrap();
     }
 
-    let archive = Archive::open(data.path(), crate::key().stream(), TimeDelta::secs(3_600));
+    let archive = Archive::open(
+        data.path(),
+        crate::key().stream(),
+        TimeDelta::secs(3_600),
+        Default::default(),
+    );
     while !archive.is_loaded() {
         std::thread::yield_now();
     }

@@ -3,9 +3,10 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
+use swarmcast_media::ts::samples::{clock_reading, tables};
 use swarmcast_node::{Egress, WebRtc};
 use swarmcast_proto::{Instant, Rate, SigningKey, StreamUrl, TicketPolicy, TimeDelta};
 use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Site};
@@ -41,12 +42,16 @@ impl Server {
         let (mut origin, mut now) = (crate::origin(1, 1_000, Instant::ZERO), Instant::ZERO);
         for (nth, rendition) in (0..40).flat_map(|nth| [(nth, 0), (nth, 1)]) {
             now = Instant::ZERO + TimeDelta::millis(150) * nth;
-            origin.ingest_frames(now, rendition, now, &[0x47; 188], nth % 10 == 0, 1);
+            let packets =
+                [tables(&[(0x1b, 0x100), (0x0f, 0x101)]), clock_reading(13_500 * nth as u64)]
+                    .concat();
+            origin.ingest_frames(now, rendition, now, &packets, nth % 10 == 0, 1);
         }
         origin.finish(now);
         let made = Vec::from_iter(std::iter::from_fn(|| origin.poll_record()));
         crate::log::open(data.path()).record(&made).unwrap();
-        let archive = Archive::open(data.path(), key.stream(), TimeDelta::secs(3_600));
+        let archive =
+            Archive::open(data.path(), key.stream(), TimeDelta::secs(3_600), Default::default());
         while !archive.is_loaded() {
             thread::sleep(PATIENCE);
         }
@@ -66,16 +71,15 @@ impl Server {
         Self { _node, gateway, address, data, rewinds }
     }
 
-    /// Has both matches read their playlists' `index` from disk anew.
-    fn restart(&self, index: &str) {
+    /// Has both matches read their playlists from the log anew.
+    fn restart(&self) {
         let (admission, data) = (HlsAuthority::of(&crate::key()), self.data.path());
-        fs::write(data.join("hls-index"), index).unwrap();
         for (name, rewind) in ["free", "paid"].into_iter().zip(&self.rewinds) {
             let key = key_of(name == "paid");
             let link = format!("swarmcast://{}@a:1?{name}", hex::encode(key.stream().0));
             let (link, mut site) = (link.parse::<StreamUrl>().unwrap(), Site::default());
             let objects = site.objects.insert(Objects::new("key"));
-            objects.hls = Some(Hls::new(&link, &key, admission, data));
+            objects.hls = Some(Hls::new(&link, &key, admission, data, Default::default()));
             objects.set_rewind(rewind.clone());
             site.status.note_end();
             self.gateway.sites().insert(name, site);
@@ -100,13 +104,13 @@ impl Server {
     }
 }
 
-/// The input's first line is a path, and the rest is the index of the playlists. The path is asked
-/// of the free match, and so is whatever the answers name. None of it may work at the paid one.
+/// The input's first line is a path. It is asked of the free match, and so is whatever the answers
+/// name. None of it may work at the paid one.
 pub fn replay(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
-    let (path, index) = text.split_once('\n').unwrap_or((&text, ""));
+    let path = text.lines().next().unwrap_or_default();
     SERVER.with(|server| {
-        server.restart(index);
+        server.restart();
         let mut urls = Vec::from_iter(Url::parse(&format!("http://a/free/{path}")));
         for _ in 0..MAX_REQUESTS {
             let Some(mut url) = urls.pop() else { break };

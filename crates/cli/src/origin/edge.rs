@@ -110,7 +110,7 @@ pub fn prepare(
     objects.status = PublicStatus::of(link);
     objects.status.serves_hls = args.hls;
     if args.hls && paths == Paths::Unnamed {
-        objects.hls = Some(Hls::new(link, key, admission, folder));
+        objects.hls = Some(Hls::new(link, key, admission, folder, objects.past.clone()));
         let server = args.edge.clone().unwrap_or_else(|| server.address_of(link));
         let (path, query) = (Hls::MASTER, if link.paid { "?ticket=TICKET" } else { "" });
         status.note(format!("Watch on a screen that can run no peer: {server}{path}{query}"));
@@ -203,8 +203,8 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| path.display().to_string())
 }
 
-/// The lines that name the origins to nginx, in the order in which it is to ask them for HLS.
-fn hls_servers(origin: &str, standby: Option<&str>, connections: u32) -> String {
+/// The lines that name the origins to nginx, in the order in which it is to ask them. 0 `connections` is no limit.
+fn servers_in_order(origin: &str, standby: Option<&str>, connections: u32) -> String {
     let server = |name, how| format!("server {name} max_conns={connections} {how};");
     let Some(standby) = standby else { return server(origin, "max_fails=0") };
     // nginx has only two ranks, and takes turns within each. A great weight makes a third.
@@ -239,8 +239,16 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("hls_key", file.hls.password()),
         ("trackers_key", file.hls.admission.password()),
         ("origin_name", EdgeCertificate::NAME.into()),
-        ("hls_servers", hls_servers(&link.origin, link.standby.as_deref(), 32)),
-        ("player_servers", hls_servers(&link.origin, link.standby.as_deref(), 256)),
+        ("origin_first", servers_in_order(&link.origin, link.standby.as_deref(), 0)),
+        (
+            "standby_first",
+            servers_in_order(standby, link.standby.as_ref().map(|_| &link.origin[..]), 0),
+        ),
+        ("has_standby", link.standby.is_some().to_string()),
+        ("connect_timeout", if link.standby.is_some() { "1s" } else { "2s" }.into()),
+        ("read_timeout", if link.standby.is_some() { "1s" } else { "4s" }.into()),
+        ("hls_servers", servers_in_order(&link.origin, link.standby.as_deref(), 32)),
+        ("player_servers", servers_in_order(&link.origin, link.standby.as_deref(), 256)),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
@@ -367,7 +375,7 @@ impl EdgeMeter {
 mod tests {
     #[test]
     fn the_edge_asks_the_first_origin_for_hls_first() {
-        let servers = super::hls_servers("first:1", Some("second:1"), 32);
+        let servers = super::servers_in_order("first:1", Some("second:1"), 32);
         let asked_in_turn = Vec::from_iter(servers.lines().filter(|it| !it.contains("backup")));
         assert!(matches!(asked_in_turn[..], [only] if only.contains("first:1")), "{servers}");
     }

@@ -242,7 +242,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     )?;
     objects.status.is_standby = is_standby;
     let rewind = args.rewind_setup(&key, socket.egress());
-    let rewind = rewind.map(|it| it.open(key.clone(), None, &args.data, tickets.clone()));
+    let rewind = rewind
+        .map(|it| it.open(key.clone(), None, (&args.data, objects.past.clone()), tickets.clone()));
     rewind.iter().for_each(|it| objects.set_rewind(it.clone()));
     let paid_partner = (link.standby.is_some() && !link.paid)
         .then(|| paid_partner::PaidPartner::open(&args.data, rewind))

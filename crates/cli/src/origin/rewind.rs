@@ -6,7 +6,7 @@ use anyhow::Result;
 use swarmcast_node::Egress;
 use swarmcast_proto::{SigningKey, TicketPolicy, TimeDelta};
 use swarmcast_server::gateway::{Gateway, PublicStatus};
-use swarmcast_server::log::Archive;
+use swarmcast_server::log::{Archive, PastWatch};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_server::rewind::{Rewind, RewindBudget, RewindConfig, RewindStats};
 
@@ -39,12 +39,12 @@ impl Setup {
         &self,
         key: SigningKey,
         name: Option<&str>,
-        folder: &Path,
+        (folder, copy): (&Path, PastWatch),
         tickets: TicketPolicy,
     ) -> Rewind {
         let path = name.map(|name| format!("/{name}")).unwrap_or_default();
         Rewind::new(RewindConfig {
-            archive: Archive::open(folder, key.stream(), self.window),
+            archive: Archive::open(folder, key.stream(), self.window, copy),
             key,
             server_key: self.server_key.clone(),
             tickets,
@@ -84,14 +84,6 @@ pub fn read(stats: Option<RewindStats>, last: &mut RewindStats, reading: &mut Re
         count("rewind_sent_bytes_total", "Old video that this server has sent", stats.sent_bytes),
         count("rewind_refusals_total", "Requests for old video that found no room", stats.refusals),
     ]);
-    reading.warnings.extend(stats.is_copy_failing.then(|| {
-        Warning {
-            code: "rewind_not_copied",
-            text: "The other origin's video cannot be stored here, so the window and the replay \
-               would be lost with that machine. Make room on this disk, or mend it."
-                .into(),
-        }
-    }));
     let is_short = stats.refusals > std::mem::replace(last, stats).refusals;
     reading.warnings.extend(is_short.then(|| {
         Warning {

@@ -341,13 +341,12 @@ pub struct RewindTally(Summary);
 impl RewindTally {
     /// What has been added since the last call.
     pub fn step(&mut self, stats: Option<RewindStats>) -> Summary {
-        let RewindStats { edge_bytes, edge_requests, sent_bytes, copied_bytes, .. } =
-            stats.unwrap_or_default();
+        let RewindStats { edge_bytes, edge_requests, sent_bytes, .. } = stats.unwrap_or_default();
         let total = Summary {
             edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests }),
             edge_requests,
             requests_without_swarm: edge_requests,
-            sent_bytes: sent_bytes + copied_bytes,
+            sent_bytes,
             // Where there is an edge, most of what the origin sends only fills its cache.
             played_bytes: edge_bytes.max(sent_bytes),
             ..Summary::default()

@@ -100,12 +100,23 @@ impl Host {
         let objects = site.objects.insert(self.objects.sibling(site.status.clone()));
         objects.hls = site.status.serves_hls.then(|| {
             let admission = HlsAuthority::of(&self.secret.server_key());
-            Hls::new(link, &self.secret.stream_key(id), admission, &self.store.folder_of(id))
+            Hls::new(
+                link,
+                &self.secret.stream_key(id),
+                admission,
+                &self.store.folder_of(id),
+                objects.past.clone(),
+            )
         });
         if let Some(setup) = &self.rewind {
             let tickets = TicketPolicy { required: link.paid, ..TicketPolicy::default() };
             let (key, folder) = (self.secret.stream_key(id), self.store.folder_of(id));
-            objects.set_rewind(setup.open(key, Some(&id.name), &folder, tickets));
+            objects.set_rewind(setup.open(
+                key,
+                Some(&id.name),
+                (&folder, objects.past.clone()),
+                tickets,
+            ));
         }
         site
     }

@@ -23,7 +23,6 @@ mod overview;
 mod pages;
 mod pair;
 mod removed_bills;
-mod replay_copies;
 mod requests;
 mod room;
 mod settings;

@@ -19,7 +19,6 @@ use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::deletions::Deletions;
 use super::host::{Host, Running};
 use super::pages;
-use super::replay_copies::ReplayCopies;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
 use crate::bill::{self, IdleBill, Ledger};
@@ -250,7 +249,6 @@ pub struct Streams {
     /// The streams of which only a status is served.
     removed: BTreeSet<StreamId>,
     deletions: Deletions,
-    replay_copies: ReplayCopies,
     front_page: String,
     saved: Instant,
     pub hears_partner: bool,
@@ -262,7 +260,6 @@ impl Streams {
         let (all, followed, changes, removed, front_page) = Default::default();
         Self {
             deletions: Deletions::start(host.store.clone(), host.secret, host.side()),
-            replay_copies: ReplayCopies::default(),
             host,
             all,
             followed,
@@ -309,10 +306,6 @@ impl Streams {
             }
         }
         all.retain(|_, stream| stream.record.stage < Stage::Removed || stream.running.is_some());
-        let played = all
-            .iter()
-            .filter(|(_, it)| it.record.stage < Stage::Removed && it.summary().has_begun());
-        self.replay_copies.update(played.filter_map(|(id, it)| Some((id, it.rewind()?))));
         if has_changed || must_save {
             self.delete_recordings(&catalogue);
             self.show_removed(&catalogue);

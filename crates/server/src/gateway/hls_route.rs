@@ -66,6 +66,7 @@ impl Site {
         let is_from_script = agent.starts_with("Mozilla/")
             && !headers.contains_key(header::RANGE)
             && (headers.contains_key(header::ORIGIN) || headers.contains_key(header::REFERER));
+        let ask = text("swarmcast-ask").filter(|_| is_edge && is_our_nginx);
         let request = Request {
             uri,
             caller,
@@ -76,7 +77,9 @@ impl Site {
             needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
             is_from_plain_cache,
             is_in_edge_folder: is_edge && is_our_nginx && uri.path().starts_with(Hls::EDGE_FOLDER),
-            edge: is_edge.then_some(peer.to_canonical()),
+            is_at_standby: self.status.is_standby,
+            is_last_resort: ask == Some("last"),
+            is_hurried: ask == Some("quick"),
             cached_tag: text("if-none-match").filter(|_| is_edge && is_our_nginx),
         };
         let (response, class) = hls.get(&request).await;

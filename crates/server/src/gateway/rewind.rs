@@ -1,4 +1,4 @@
-//! `/rewind/`: leases on old video, its objects, and the other origin's copy.
+//! `/rewind/`: leases on old video, its objects, and what the other origin asks.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -71,7 +71,7 @@ async fn answer(
         "lease" => {
             once(|| rewind.is_ready()).await?;
             // A page takes an empty window to mean that there is no replay.
-            if is_over && rewind.partner().is_some() && rewind.archive().index().span().is_none() {
+            if is_over && rewind.has_partner() && rewind.archive().index().span().is_none() {
                 return Err(Refusal::NotHere);
             }
             let lease = once_counted(Refusal::Uncounted, || {
@@ -85,13 +85,10 @@ async fn answer(
                 NEVER_KEEP.into(),
             ))
         }
-        "copy" => {
-            once(|| rewind.archive().is_loaded()).await?;
-            let (copy, is_promised) = apart(&READERS, move || rewind.copy(&query)).await?;
-            if is_promised {
-                connection.set_class(Class::Edge);
-            }
-            Ok((copy, BYTES, NEVER_KEEP.into()))
+        "granted" => {
+            let body = rewind.tell_partner(&query)?;
+            connection.set_class(Class::Edge);
+            Ok((Paced { body, wait: TimeDelta::ZERO }, BYTES, NEVER_KEEP.into()))
         }
         _ if rewind.knows(&path) => {
             once(|| rewind.archive().is_loaded()).await?;

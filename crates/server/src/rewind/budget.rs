@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use swarmcast_proto::{Instant, IpPrefix, Params, Rate, StreamKey, TimeDelta};
 
 use super::holds::{Holder, Holds};
-use super::plan::MAX_OBJECT_BYTES;
 
 /// A viewer must have fetched a lease's objects within this long of asking for it.
 pub const LEASE_TIME: TimeDelta = TimeDelta::secs(6);
@@ -19,9 +18,6 @@ const BUDGET_WINDOW: TimeDelta = TimeDelta::secs(10);
 const SHARE_ON_AIR: f64 = 0.5;
 /// With none running, the rest is for pages, and for a broadcast that begins.
 const SHARE_OFF_AIR: f64 = 0.75;
-/// The other origin's copy of new video has room kept for it, unless that would be more than this share
-/// of the cap. Live viewers then need it all.
-const MOST_FOR_COPIES: f64 = 1.0 / 3.0;
 /// A share may be saved up for this long.
 const SAVING_TIME: TimeDelta = TimeDelta::secs(4);
 /// Someone who has just sought leaves this much of the savings to those who are playing.
@@ -46,8 +42,6 @@ pub(crate) struct LiveUse {
     pub on_edge: Rate,
     /// While the other origin is not heard: the part of the edge's budget that it may be using.
     pub for_partner: Option<Rate>,
-    /// What the other origin's copy of its new video takes.
-    pub copy: Rate,
 }
 
 /// What fetching an object will cost, in its own bytes.
@@ -83,8 +77,6 @@ struct State {
     counted: Instant,
     /// When the replies so far will have left.
     next_reply: Instant,
-    /// The same for those that go ahead of the rest.
-    next_urgent_reply: Instant,
     /// Their rate over about a second, in bytes a second.
     reply_rate: f64,
     /// The old video that the server has sent, of all its streams.
@@ -113,12 +105,6 @@ impl State {
         // The origin has already taken our own replies off the room that it reports.
         let room: Rate = self.live.values().map(|it| it.room_on_cap).sum();
         room + Rate::bytes_per_sec(self.reply_rate as u64).min(room)
-    }
-
-    /// What the cap has kept for the other origin's copies.
-    fn kept_for_copies(&self) -> Rate {
-        let needed: Rate = self.live.values().map(|it| it.copy).sum();
-        if needed <= self.cap.scaled(MOST_FOR_COPIES) { needed } else { Rate::ZERO }
     }
 
     fn edge_share(&self) -> Rate {
@@ -178,22 +164,14 @@ impl State {
         self.reply_rate *= (-elapsed.as_secs_f64()).exp();
     }
 
-    fn pace(&mut self, now: Instant, bytes: u64, is_urgent: bool) -> Option<TimeDelta> {
+    fn pace(&mut self, now: Instant, bytes: u64) -> Option<TimeDelta> {
         self.advance(now);
-        let kept = if is_urgent { self.kept_for_copies() } else { Rate::ZERO };
-        let (share, earliest) = (self.cap_share() + kept, now - BURST_TIME);
-        let turn = earliest.max(if is_urgent { self.next_urgent_reply } else { self.next_reply });
+        let (share, turn) = (self.cap_share(), self.next_reply.max(now - BURST_TIME));
         if turn - now > LONGEST_WAIT || share.bytes_in(SAVING_TIME) <= bytes {
             return None;
         }
-        let time = share.time_for(with_overhead(bytes));
-        if is_urgent {
-            self.next_urgent_reply = turn + time;
-        }
-        if kept == Rate::ZERO {
-            self.next_reply = self.next_reply.max(earliest) + time;
-            self.reply_rate += bytes as f64;
-        }
+        self.next_reply = turn + share.time_for(with_overhead(bytes));
+        self.reply_rate += bytes as f64;
         Some((turn - now).max(TimeDelta::ZERO))
     }
 
@@ -370,33 +348,15 @@ impl RewindBudget {
         self.0.lock().holds.release(holder);
     }
 
-    pub(super) fn keeps_room_for_copies(&self) -> bool {
-        self.0.lock().kept_for_copies() > Rate::ZERO
-    }
-
-    /// How many bytes the other origin may copy at once.
-    pub(super) fn copy_bytes(&self) -> u64 {
-        self.0.lock().cap_share().bytes_in(BURST_TIME).clamp(MAX_OBJECT_BYTES, 4 << 20)
-    }
-
-    /// The other origin has copied so many, and viewers get that much less.
-    pub(super) fn note_copy(&self, bytes: u64) {
-        self.0.lock().of_cap.debt += with_overhead(bytes);
-    }
-
     /// How long a reply of so many `bytes` must wait for its turn, unless that is too long.
     pub(super) fn pace(&self, now: Instant, bytes: u64) -> Option<TimeDelta> {
-        self.0.lock().pace(now, bytes, false)
-    }
-
-    /// The same for one that goes ahead of those, which then wait that much longer.
-    pub(super) fn pace_ahead(&self, now: Instant, bytes: u64) -> Option<TimeDelta> {
-        self.0.lock().pace(now, bytes, true)
+        self.0.lock().pace(now, bytes)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::super::plan::MAX_OBJECT_BYTES;
     use super::*;
 
     const BUDGET: Rate = Rate::kbps(100_000);
@@ -435,89 +395,6 @@ mod tests {
     }
 
     #[test]
-    fn the_other_origins_copy_has_room_in_a_full_cap_unless_that_is_small() {
-        let keeps_up = |cap_kbps| {
-            let budget = RewindBudget::new(Rate::kbps(cap_kbps), None);
-            budget.note_live(
-                at(0),
-                &STREAM,
-                LiveUse { copy: Rate::kbps(1_000), ..LiveUse::default() },
-            );
-            (0..100).all(|tick| budget.pace_ahead(at(tick), 10_000) == Some(TimeDelta::ZERO))
-        };
-        assert_eq!([4_000, 2_000].map(keeps_up), [true, false]);
-    }
-
-    #[test]
-    fn a_crowd_that_rewinds_keeps_within_what_live_viewers_leave_of_half_the_edge() {
-        for (of_live, left) in [(0.0, 0.5), (0.3, 0.2), (0.5, 0.0), (0.9, 0.0)] {
-            let budget = RewindBudget::new(BUDGET, Some(BUDGET));
-            let live = LiveUse { on_edge: BUDGET.scaled(of_live), ..LiveUse::default() };
-            let granted = Vec::from_iter((0..600).map(|tick| {
-                assert!(
-                    budget.note_live(at(tick), &STREAM, live) >= Some(BUDGET.scaled(1.0 - left))
-                );
-                budget.grant(at(tick), applicant(tick as u8, true), &CACHED, 1) as u64
-            }));
-            // At worst, all that is granted in 16 s is fetched in 10.
-            let objects = granted.windows(160).map(|it| it.iter().sum::<u64>()).max().unwrap();
-            let share =
-                Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET);
-            assert!((left * 0.9..=left).contains(&share), "{share} beside {of_live}");
-        }
-    }
-
-    /// The most of the budget that a crowd at each of two origins could draw. `tick` comes before each turn.
-    fn most_at_two_origins(tick: impl Fn(Instant, usize, &[RewindBudget; 2])) -> f64 {
-        let pair = [(); 2].map(|()| RewindBudget::new(BUDGET, Some(BUDGET)));
-        pair.iter().for_each(RewindBudget::expect_partner);
-        let granted = Vec::from_iter((0..1_200).map(|turn| {
-            tick(at(turn / 2), turn, &pair);
-            pair[turn % 2].grant(at(turn / 2), applicant(turn as u8, true), &CACHED, 1) as u64
-        }));
-        let objects = granted.windows(320).map(|it| it.iter().sum::<u64>()).max().unwrap();
-        Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET)
-    }
-
-    #[test]
-    fn two_origins_share_one_budget_for_a_replay_whether_or_not_they_hear_each_other() {
-        let parted = most_at_two_origins(|_, _, _| {});
-        assert!((0.7..=SHARE_OFF_AIR).contains(&parted), "{parted}");
-        let heard = most_at_two_origins(|now, turn, pair| {
-            if turn % 20 < 2 {
-                pair[turn % 2].note_partner(now, pair[1 - turn % 2].taken(now));
-            }
-        });
-        assert!((0.7..0.95).contains(&heard), "{heard}");
-    }
-
-    #[test]
-    fn parted_origins_leave_room_for_each_others_live_viewers() {
-        // The first has all the places. Each has those of its own, and half of the rest.
-        let places = [BUDGET.scaled(0.8), Rate::ZERO];
-        let left = std::cell::Cell::new([BUDGET; 2]);
-        let share = most_at_two_origins(|now, turn, pair| {
-            let (side, mut parts) = (turn % 2, left.get());
-            let own = |part: Rate, side: usize| places[side] + part.less(places[0]).scaled(0.5);
-            let for_partner = Some(parts[side].less(own(parts[side], side)));
-            let live = LiveUse { on_edge: places[side], for_partner, ..LiveUse::default() };
-            parts[side] = pair[side].note_live(now, &STREAM, live).unwrap();
-            left.set(parts);
-            let most = |side: usize| own(parts[side], side) + pair[side].taken(now);
-            assert!(most(side) <= own(BUDGET, side) + Rate::kbps(1));
-        });
-        assert!((0.04..=0.1).contains(&share), "{share}");
-    }
-
-    #[test]
-    fn those_who_are_playing_go_before_those_who_seek() {
-        let budget = RewindBudget::new(BUDGET, Some(BUDGET));
-        (0..200).for_each(|nth| _ = budget.grant(at(0), applicant(nth, false), &CACHED, 1));
-        assert_eq!(budget.grant(at(0), applicant(200, false), &CACHED, 1), 0);
-        assert_eq!(budget.grant(at(0), applicant(200, true), &CACHED, 1), 10);
-    }
-
-    #[test]
     fn one_network_that_asks_without_end_leaves_room_for_another() {
         for cost in [CACHED[0], Cost { of_cap: MAX_OBJECT_BYTES, of_edge: 0 }] {
             let budget = RewindBudget::new(BUDGET, Some(BUDGET));
@@ -533,18 +410,6 @@ mod tests {
                 }
             }
         }
-    }
-
-    #[test]
-    fn the_other_origins_copy_goes_ahead_of_a_full_queue_and_within_the_same_share() {
-        let budget = RewindBudget::new(BUDGET, None);
-        let mut replies = 0;
-        for tick in 0..600 {
-            replies += std::iter::from_fn(|| budget.pace(at(tick), MAX_OBJECT_BYTES)).count() + 1;
-            assert_eq!(budget.pace_ahead(at(tick), MAX_OBJECT_BYTES), Some(TimeDelta::ZERO));
-        }
-        let time = at(600) - at(0) + LONGEST_WAIT + BURST_TIME;
-        assert!(Rate::of(replies as u64 * MAX_OBJECT_BYTES, time) <= BUDGET.scaled(SHARE_OFF_AIR));
     }
 
     #[test]

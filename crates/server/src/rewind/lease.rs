@@ -89,16 +89,16 @@ impl Rewind {
     /// Whether a lease that begins with this object may leave out what has yet to be copied.
     /// A page takes one with no objects for the end.
     fn may_pass_over_video(&self, place: Place, first: Option<&OldObject>) -> bool {
-        let mirror = self.0.mirror.as_ref().filter(|_| !self.0.is_active.load(Relaxed));
-        mirror.map(|it| it.progress()).is_some_and(|progress| match (place, first) {
-            (_, None) => progress.is_behind(),
+        let leaves_a_gap = match (place, first) {
+            (_, None) => true,
             (Place::After(last), Some(it)) => {
-                progress.may_lack_runs() && it.first.epoch.run() != last.epoch.run()
+                it.first.epoch.run() != last.epoch.run() || { !self.0.archive.index().has(last, 2) }
             }
             (Place::At(date) | Place::AtOrBefore(date), Some(_)) => {
-                progress.may_lack_runs() && !holds(&self.0.archive.index(), date)
+                !holds(&self.0.archive.index(), date)
             }
-        })
+        };
+        leaves_a_gap && self.is_behind()
     }
 
     fn check_ticket(&self, asked: &str, proof: &str, caller: IpAddr) -> Result<(), Refusal> {
@@ -170,7 +170,7 @@ impl Rewind {
                 self.0.edge_bytes.fetch_add(objects.iter().map(|&(_, bytes)| bytes).sum(), Relaxed);
                 self.0.edge_requests.fetch_add(objects.len() as u64, Relaxed);
             }
-            if let Some(&(OldObject { first, count }, _)) = objects.last() {
+            if let Some(&(OldObject { first, count, .. }, _)) = objects.last() {
                 let after = if let Place::After(last) = place { Some(last) } else { None };
                 let last = GenerationId { seq: first.seq + count - 1, ..first };
                 self.0.watchers.lock().note_lease(now, caller, after, last);

@@ -5,8 +5,8 @@
 mod budget;
 mod holds;
 mod lease;
-mod mirror;
 mod name;
+mod partner;
 mod plan;
 mod players;
 mod reply;
@@ -21,24 +21,22 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use swarmcast_node::Earmark;
-use swarmcast_proto::{Instant, Params, Rate, SigningKey, TicketPolicy, TimeDelta};
+use swarmcast_proto::{Instant, Manifest, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 pub(crate) use self::budget::LiveUse;
 pub use self::budget::RewindBudget;
-use self::mirror::Mirror;
 pub(crate) use self::name::KEY_PERIOD_S;
 use self::name::{Namer, OldObject};
+use self::partner::Partner;
 pub(crate) use self::reply::{Paced, Refusal};
 use self::tickets::TicketCounter;
 pub use self::watchers::OldVideoAudience;
 use self::watchers::Watchers;
-use crate::log::Archive;
+use crate::log::{Archive, Past};
 use crate::{Egress, clock};
 
 /// An edge is taken to hold an object for this long after anyone was last sent there for it.
 const CACHED_TIME: TimeDelta = TimeDelta::secs(1_800);
-/// A reply to the other origin that is shorter than this has no generation in it.
-const EMPTY_COPY_BYTES: u64 = 100;
 
 /// How to set up one stream's [`Rewind`].
 pub struct RewindConfig {
@@ -69,14 +67,10 @@ pub struct RewindStats {
     pub edge_requests: u64,
     /// The bytes that the origin has sent, to viewers or to the edge.
     pub sent_bytes: u64,
-    /// Those that the other origin has copied.
-    pub copied_bytes: u64,
-    /// The last two together, for all of the server's streams.
+    /// The same, for all of the server's streams.
     pub all_sent_bytes: u64,
     /// Leases that there was no room for.
     pub refusals: u64,
-    /// The other origin's video cannot be stored here.
-    pub is_copy_failing: bool,
 }
 
 /// One stream's old video. Clones share it.
@@ -89,8 +83,7 @@ struct Shared {
     archive: Archive,
     budget: RewindBudget,
     egress: Egress,
-    mirror: Option<Mirror>,
-    partner: Option<String>,
+    partner: Option<Partner>,
     is_standby: bool,
     is_active: AtomicBool,
     is_partner_active: AtomicBool,
@@ -103,7 +96,6 @@ struct Shared {
     edge_bytes: AtomicU64,
     edge_requests: AtomicU64,
     sent_bytes: AtomicU64,
-    copied_bytes: AtomicU64,
     refusals: AtomicU64,
     earmark: Earmark,
 }
@@ -114,14 +106,12 @@ impl Rewind {
         let RewindConfig { key, server_key, tickets, archive, budget, egress, partner, is_standby } =
             config;
         let (is_active, is_partner_active, ticket_uses, cached) = Default::default();
-        let [edge_bytes, edge_requests, sent_bytes, copied_bytes, refusals] = Default::default();
+        let [edge_bytes, edge_requests, sent_bytes, refusals] = Default::default();
         let earmark = Earmark::default();
         let egress = egress.earmarked(&earmark);
         Self(Arc::new(Shared {
             namer: Namer::new(&key, &server_key),
-            partner: partner.as_ref().map(|(server, path)| format!("{server}{path}")),
-            mirror: partner
-                .map(|it| Mirror::new(it, &key, archive.clone(), (budget.clone(), egress.clone()))),
+            partner: partner.map(|it| Partner::new(it, &key, budget.clone(), egress.clone())),
             tickets: tickets.into(),
             key,
             archive,
@@ -137,7 +127,6 @@ impl Rewind {
             edge_bytes,
             edge_requests,
             sent_bytes,
-            copied_bytes,
             refusals,
             earmark,
         }))
@@ -179,7 +168,7 @@ impl Rewind {
         self.tickets().required = is_required;
     }
 
-    /// Gives viewers nothing more. The other origin may still finish its copy.
+    /// Gives viewers nothing more.
     pub fn take_down(&self) {
         self.0.is_taken_down.store(true, Relaxed);
     }
@@ -189,9 +178,8 @@ impl Rewind {
         if self.0.is_taken_down.load(Relaxed) { Err(Refusal::NotHere) } else { Ok(()) }
     }
 
-    /// The other origin's `HOST:PORT` and path, and what calls to it are charged to.
-    pub(crate) fn partner(&self) -> Option<(String, Egress)> {
-        Some((self.0.partner.clone()?, self.0.egress.clone()))
+    pub(crate) fn has_partner(&self) -> bool {
+        self.0.partner.is_some()
     }
 
     /// Counts what its calls to the other origin cost.
@@ -210,10 +198,8 @@ impl Rewind {
             edge_bytes: self.0.edge_bytes.load(Relaxed),
             edge_requests: self.0.edge_requests.load(Relaxed),
             sent_bytes: self.0.sent_bytes.load(Relaxed),
-            copied_bytes: self.0.copied_bytes.load(Relaxed),
             all_sent_bytes: self.0.budget.sent_bytes(),
             refusals: self.0.refusals.load(Relaxed),
-            is_copy_failing: self.0.mirror.as_ref().is_some_and(|it| it.progress().is_failing),
         }
     }
 
@@ -226,7 +212,7 @@ impl Rewind {
     ) -> Option<Rate> {
         self.0.is_active.store(is_active, Relaxed);
         self.0.is_partner_active.store(is_partner_active, Relaxed);
-        self.0.mirror.iter().for_each(Mirror::keep_running);
+        self.0.partner.iter().for_each(Partner::keep_asking);
         self.0.budget.note_live(clock::now(), &self.0.key.stream(), live)
     }
 
@@ -240,40 +226,15 @@ impl Rewind {
         }
     }
 
-    /// Whether it knows what it has, and what the other origin has.
+    /// Whether it knows what it has.
     pub(crate) fn is_ready(&self) -> bool {
-        self.0.mirror.iter().for_each(Mirror::keep_running);
+        self.0.partner.iter().for_each(Partner::keep_asking);
         self.0.archive.is_loaded()
-            && self.0.mirror.as_ref().is_none_or(|it| it.progress().has_asked)
     }
 
-    /// Whether the other origin has video that has yet to be copied here.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.0.mirror.as_ref().is_some_and(|it| it.progress().is_behind())
-    }
-
-    /// Whether it has stored all that the other origin had, when that last answered.
-    pub fn is_whole(&self) -> bool {
-        self.0.mirror.as_ref().is_none_or(|it| it.progress().is_whole)
-    }
-
-    /// Has the other origin's video copied, whether or not anybody wants it. Once no more is coming,
-    /// it returns the length of what is held.
-    pub fn catch_up(&self) -> Option<TimeDelta> {
-        let span = || self.0.archive.index().span().unwrap_or_default();
-        let is_done = self.is_ready() && (!self.is_behind() || self.stats().is_copy_failing);
-        is_done.then(span).map(|it| it.end - it.start)
-    }
-
-    /// What the other origin's copy of new video takes of the cap.
-    pub(crate) fn copy_rate(&self) -> Rate {
-        let rate = self.0.mirror.as_ref().map_or(Rate::ZERO, Mirror::outgoing_rate);
-        rate.scaled(Params::DEFAULT.edge.overhead)
-    }
-
-    /// What live viewers must leave of the cap for that copy.
-    pub(crate) fn room_for_copy(&self) -> Rate {
-        if self.0.budget.keeps_room_for_copies() { self.copy_rate() } else { Rate::ZERO }
+    /// Whether the other origin may have video that has yet to be copied here.
+    fn is_behind(&self) -> bool {
+        self.0.archive.past() == Past::Behind
     }
 
     /// Whether `path` is one that a lease may have named.
@@ -285,13 +246,17 @@ impl Rewind {
     pub(crate) fn object(&self, path: &str) -> Result<Paced, Refusal> {
         self.check_offered()?;
         let Shared { namer, archive, budget, .. } = &*self.0;
-        let OldObject { first, count } =
+        let object @ OldObject { first, count, .. } =
             namer.object_at(path, clock::calendar_s()).ok_or(Refusal::NotHere)?;
         let entries = archive.index().entries(first, count).ok_or(Refusal::NotHere)?;
         let bytes = entries.iter().map(|it| u64::from(it.len)).sum();
         // The disk too is read no faster than this.
         let wait = budget.pace(clock::now(), bytes).ok_or(Refusal::Busy)?;
         let records = archive.read_records(first, count).map_err(|_| Refusal::NotHere)?;
+        let last = records.last().and_then(|it| Manifest::of_record(it));
+        if last.is_none_or(|it| OldObject::new(first, count, it.term()) != object) {
+            return Err(Refusal::NotHere);
+        }
         self.note_sent(bytes);
         Ok(Paced { body: records.concat(), wait })
     }
@@ -301,15 +266,8 @@ impl Rewind {
         self.0.budget.note_sent(bytes);
     }
 
-    /// Answers the other origin's request for what it lacks, and says whether the cap has room kept for that.
-    /// It waits for the disk.
-    pub(crate) fn copy(&self, query: &str) -> Result<(Paced, bool), Refusal> {
-        let (reply, is_promised) = self.0.mirror.as_ref().ok_or(Refusal::NotHere)?.answer(query)?;
-        // A reply with no video comes every second, and would have a finished match's bill saved as often.
-        if let bytes @ EMPTY_COPY_BYTES.. = reply.body.len() as u64 {
-            self.0.copied_bytes.fetch_add(bytes, Relaxed);
-            self.0.budget.note_sent(bytes);
-        }
-        Ok((reply, is_promised))
+    /// Answers the other origin's question of what has been granted here.
+    pub(crate) fn tell_partner(&self, query: &str) -> Result<Vec<u8>, Refusal> {
+        self.0.partner.as_ref().ok_or(Refusal::NotHere)?.answer(query)
     }
 }

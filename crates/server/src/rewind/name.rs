@@ -14,6 +14,15 @@ pub const KEY_PERIOD_S: u64 = 6 * 3_600;
 pub struct OldObject {
     pub first: GenerationId,
     pub count: u32,
+    /// Stands for the term of the last, and so for the branch that all are on. An epoch's first has 0.
+    term: u32,
+}
+
+impl OldObject {
+    /// The last is of this `term`.
+    pub fn new(first: GenerationId, count: u32, term: Epoch) -> Self {
+        Self { first, count, term: term.check() ^ first.epoch.check() }
+    }
 }
 
 impl fmt::Display for OldObject {
@@ -48,20 +57,32 @@ impl Namer {
     }
 
     pub fn path(&self, object: OldObject, unix_s: u64) -> String {
-        let named = format!("{object} {}", unix_s / KEY_PERIOD_S);
-        let key = blake3::keyed_hash(&self.secret, named.as_bytes()).to_hex();
-        format!("{object}-{:08x}{}.bin", self.prefix, &key[..16])
+        let key = self.key(object, unix_s) ^ u64::from(object.term);
+        format!("{object}-{:08x}{key:016x}.bin", self.prefix)
     }
 
-    /// The object at `path`, if that is one of ours and still good.
+    fn key(&self, object: OldObject, unix_s: u64) -> u64 {
+        let named = format!("{object} {}", unix_s / KEY_PERIOD_S);
+        let hash = blake3::keyed_hash(&self.secret, named.as_bytes());
+        u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// The object at `path`, if that is one of ours and still good. Half of the key is checked only by
+    /// finding that the log has the object's term.
     pub fn object_at(&self, path: &str, unix_s: u64) -> Option<OldObject> {
-        let (named, _key) = path.strip_prefix("/rewind/")?.rsplit_once('-')?;
+        let (named, key) = path.strip_prefix("/rewind/")?.rsplit_once('-')?;
         let (first, count) = named.rsplit_once('-')?;
-        let object = OldObject { first: parse_id(first)?, count: count.parse().ok()? };
+        let key = u64::from_str_radix(key.get(8..24)?, 16).ok()?;
+        let of_any_term =
+            OldObject { first: parse_id(first)?, count: count.parse().ok()?, term: 0 };
         // The other origin's clock may be ahead. Hashes compare in constant time.
         let times = [unix_s, unix_s.saturating_sub(KEY_PERIOD_S), unix_s + KEY_PERIOD_S];
         let hash = |text: &str| blake3::hash(text.as_bytes());
-        times.iter().any(|&it| hash(&self.path(object, it)) == hash(path)).then_some(object)
+        times.into_iter().find_map(|time| {
+            let object =
+                OldObject { term: (key ^ self.key(of_any_term, time)) as u32, ..of_any_term };
+            (hash(&self.path(object, time)) == hash(path)).then_some(object)
+        })
     }
 }
 
@@ -73,7 +94,7 @@ mod tests {
     #[test]
     fn a_path_works_only_as_it_was_given_and_not_for_ever() {
         let (namer, now) = (Namer::new(&key(), &key()), 1_800_000_000);
-        let object = OldObject { first: generations("K")[0].id(), count: 4 };
+        let object = OldObject { first: generations("K")[0].id(), count: 4, term: 7 };
         let path = namer.path(object, now);
         assert_eq!(namer.object_at(&path, now + KEY_PERIOD_S), Some(object));
         assert_eq!(namer.object_at(&path, now + 2 * KEY_PERIOD_S), None);

@@ -63,13 +63,14 @@ pub fn holds(index: &Index, date: TimeDelta) -> bool {
 fn cut(index: &Index, group: &Group) -> impl Iterator<Item = (OldObject, u64)> {
     let mut objects: Vec<(OldObject, u64)> = Vec::new();
     for entry in index.entries(group.first, group.count).unwrap_or_default() {
-        let (first, len) = (GenerationId { seq: entry.seq, ..group.first }, u64::from(entry.len));
+        let (id, len) = (GenerationId { seq: entry.seq, ..group.first }, u64::from(entry.len));
+        let term = index.term_at(id).expect("it is in the chain");
         match objects.last_mut() {
             Some((object, bytes)) if *bytes + len <= MAX_OBJECT_BYTES => {
-                object.count += 1;
+                *object = OldObject::new(object.first, object.count + 1, term);
                 *bytes += len;
             }
-            _ => objects.push((OldObject { first, count: 1 }, len)),
+            _ => objects.push((OldObject::new(id, 1, term), len)),
         }
     }
     objects.into_iter()

@@ -9,7 +9,7 @@ use swarmcast_proto::{
 };
 
 use super::holds::Holder;
-use super::mirror::Mirror;
+use super::partner::Partner;
 use super::tickets::Question;
 use super::{Refusal, Rewind};
 use crate::clock;
@@ -26,7 +26,7 @@ impl Rewind {
         request: &PlayerRequest,
     ) -> Result<PlayerGrant, PlayerRefusal> {
         let ticket = self.check_players_ticket(request).map_err(PlayerRefusal::Ticket)?;
-        self.0.mirror.iter().for_each(Mirror::keep_running);
+        self.0.partner.iter().for_each(Partner::keep_asking);
         let index = self.0.archive.index();
         index.span().ok_or(PlayerRefusal::OffAir)?;
         let mut ladder =

@@ -1,5 +1,3 @@
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
 use std::path::Path;
 use std::time::Duration;
 
@@ -9,7 +7,7 @@ use swarmcast_proto::{Claims, Generation, Origin, OriginConfig, Params, Ticket, 
 
 use super::name::spell;
 use super::*;
-use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, PastWatch};
 use crate::samples::key;
 
 const RATE: Rate = Rate::kbps(10_000_000);
@@ -51,19 +49,19 @@ fn record_run(data: &Path, wall_clock: u64, ends: bool) -> Vec<Generation> {
 }
 
 fn open(data: &Path, tickets: TicketPolicy, cap: Rate) -> Rewind {
-    open_beside(None, data, tickets, cap)
+    open_with(PastWatch::default(), data, tickets, cap)
 }
 
-fn open_beside(partner: Option<String>, data: &Path, tickets: TicketPolicy, cap: Rate) -> Rewind {
+fn open_with(copy: PastWatch, data: &Path, tickets: TicketPolicy, cap: Rate) -> Rewind {
     let rewind = Rewind::new(RewindConfig {
         key: key(),
         server_key: key(),
         tickets,
-        archive: Archive::open(data, key().stream(), TimeDelta::secs(3_600)),
+        archive: Archive::open(data, key().stream(), TimeDelta::secs(3_600), copy),
         budget: RewindBudget::new(cap, None),
         egress: Egress::new(None),
-        partner: partner.map(|it| (it, String::new())),
-        is_standby: false,
+        partner: None,
+        is_standby: true,
     });
     while !rewind.is_ready() {
         std::thread::sleep(Duration::from_millis(5));
@@ -222,89 +220,36 @@ fn a_paid_stream_needs_a_good_ticket_sealed_for_that_request_from_few_networks()
     assert_eq!(ask("at=0", &proof(&shop, later), 0), None);
 }
 
-/// An origin on the `empty` folder, whose partner has a finished match and fails the calls with these numbers.
-fn returning_origin(empty: &Path, failed_calls: std::ops::Range<usize>) -> Rewind {
-    let (data, listener) = (empty.join("partner"), TcpListener::bind("127.0.0.1:0").unwrap());
-    std::fs::create_dir(&data).unwrap();
-    record_run(&data, 1_000, true);
-    let address = listener.local_addr().unwrap().to_string();
-    let archive = open(&data, TicketPolicy::default(), RATE).archive();
-    let shares = (RewindBudget::new(RATE, None), Egress::new(None));
-    let partner = Mirror::new((address.clone(), String::new()), &key(), archive, shares);
-    std::thread::spawn(move || {
-        for (nth, mut stream) in listener.incoming().flatten().enumerate() {
-            let mut reader = BufReader::new(&stream);
-            if !reader.fill_buf().is_ok_and(|it| it.starts_with(b"GET"))
-                || failed_calls.contains(&nth)
-            {
-                continue;
-            }
-            let head = Vec::from_iter(
-                reader.lines().map_while(Result::ok).take_while(|it| !it.is_empty()),
-            );
-            let body = partner.answer(head[0].split(['?', ' ']).nth(2).unwrap()).unwrap().0.body;
-            let head = format!(
-                "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n",
-                body.len()
-            );
-            let _ = stream.write_all(&[head.into_bytes(), body].concat());
-        }
-    });
-    open_beside(Some(address), empty, TicketPolicy::default(), RATE)
-}
-
 #[test]
-fn a_call_that_fails_is_not_taken_for_having_caught_up() {
-    let data = tempfile::tempdir().unwrap();
-    let rewind = returning_origin(data.path(), 1..7);
-    while rewind.catch_up().is_none() {
-        std::thread::sleep(Duration::from_millis(5));
-    }
-    assert_eq!(rewind.archive().groups(1).len(), 16);
-    assert!(rewind.is_whole() && rewind.archive().is_over());
-}
-
-#[test]
-fn an_origin_whose_copy_was_interrupted_takes_no_viewer_on_to_another_run() {
-    let data = tempfile::tempdir().unwrap();
+fn an_origin_that_is_behind_takes_no_viewer_on_to_another_run() {
+    let (data, copy) = (tempfile::tempdir().unwrap(), PastWatch::default());
     let earlier = record_run(data.path(), 900, false);
     record_run(data.path(), 2_000, true);
-    let rewind = returning_origin(data.path(), 1..usize::MAX);
-    while rewind.is_behind() {
-        std::thread::sleep(Duration::from_millis(50));
-    }
+    copy.set(Past::Behind);
+    let rewind = open_with(copy.clone(), data.path(), TicketPolicy::default(), RATE);
     let mut ids = earlier.iter().map(Generation::id).filter(|it| it.epoch.rendition == 1);
     let after = |id| paths(&rewind, &format!("after={}&rendition=1", spell(id)));
     assert!(!after(ids.next().unwrap()).unwrap().is_empty());
-    assert!(matches!(after(ids.next_back().unwrap()), Err(Refusal::NotHere)));
+    let last = ids.next_back().unwrap();
+    assert!(matches!(after(last), Err(Refusal::NotHere)));
     let span = rewind.archive().index().span().unwrap();
     let at = |date: TimeDelta| paths(&rewind, &format!("at={}", date.as_millis()));
     assert!(!at(span.start).unwrap().is_empty());
     assert!(matches!(at(span.start + (span.end - span.start) / 2), Err(Refusal::NotHere)));
+    copy.set(Past::Whole);
+    while rewind.is_behind() {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    assert!(!after(last).unwrap().is_empty());
 }
 
 #[test]
-fn a_copy_that_cannot_be_stored_is_reported_and_made_once_it_can_be() {
+fn an_object_of_another_term_has_another_name_and_is_not_served_in_its_place() {
     let data = tempfile::tempdir().unwrap();
-    std::fs::write(data.path().join("rewind"), "in the way").unwrap();
-    let rewind = returning_origin(data.path(), 0..0);
-    assert!(rewind.stats().is_copy_failing && !rewind.is_whole());
-    assert_eq!(paths(&rewind, "at=0"), Err(Refusal::NotHere));
-    std::fs::remove_file(data.path().join("rewind")).unwrap();
-    while !rewind.is_whole() {
-        std::thread::sleep(Duration::from_millis(5));
-    }
-    assert!(!rewind.stats().is_copy_failing && rewind.archive().groups(1).len() == 16);
-}
-
-#[test]
-fn a_run_is_copied_even_if_this_origins_own_is_dated_hours_later() {
-    let data = tempfile::tempdir().unwrap();
-    record_run(data.path(), 20_000, false);
-    let rewind = returning_origin(data.path(), 0..0);
-    while !rewind.is_whole() {
-        std::thread::sleep(Duration::from_millis(5));
-    }
-    let copies = std::fs::read_dir(data.path().join("rewind")).into_iter().flatten().flatten();
-    assert!(copies.map(|it| it.metadata().unwrap().len()).sum::<u64>() > 160 * 330 * 188);
+    let first = record_run(data.path(), 1_000, true)[0].id();
+    let rewind = open(data.path(), TicketPolicy::default(), RATE);
+    let other = swarmcast_proto::Epoch { nonce: !first.epoch.nonce, ..first.epoch };
+    let path = |term| rewind.0.namer.path(OldObject::new(first, 2, term), clock::calendar_s());
+    assert!(rewind.object(&path(first.epoch)).is_ok());
+    assert!(matches!(rewind.object(&path(other)), Err(Refusal::NotHere)));
 }

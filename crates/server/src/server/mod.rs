@@ -194,7 +194,7 @@ impl Server {
         self.pipeline.record(self.driver.role_mut())?;
         let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
         self.driver.turn(latest, |_, _| {})?;
-        // HLS drops what becomes durable while it takes the other origin to be broadcasting.
+        // Low-latency HLS drops what becomes durable while it takes the other origin to be broadcasting.
         self.follow_partner();
         self.pipeline.record(self.driver.role_mut())?;
         self.share_egress();
@@ -241,7 +241,7 @@ impl Server {
             Some(false) => self.events.push_back(Event::GaveWay(partner.name().into())),
             None => {}
         }
-        self.pipeline.refer_hls_to(origin.is_partner_broadcasting().then_some(partner.name()));
+        self.pipeline.follow_partner(origin, partner.name());
     }
 
     /// Only a cap can fail to take effect, and then nothing has changed.

@@ -222,9 +222,9 @@ impl Pipeline {
         self.hls = None;
     }
 
-    /// Sends HLS players to the other origin, while it is the `broadcaster`.
-    pub(super) fn refer_hls_to(&mut self, broadcaster: Option<&str>) {
-        self.hls.iter_mut().for_each(|hls| hls.refer_to(broadcaster, self.ingest.is_none()));
+    /// See [`HlsPackager::follow_partner`].
+    pub(super) fn follow_partner(&mut self, origin: &mut Origin, name: &str) {
+        self.hls.iter_mut().for_each(|hls| hls.follow_partner(origin, name));
     }
 
     pub(super) fn rewind(&self) -> Option<&Rewind> {
@@ -239,8 +239,7 @@ impl Pipeline {
     pub(super) fn survey(&mut self, origin: &mut Origin) {
         self.disk.set_idle(!origin.is_active());
         let hls_fill = self.hls.as_mut().map_or(Rate::ZERO, |hls| hls.survey(origin));
-        // The other origin fills its window as the edge does its cache.
-        origin.set_hls_fill(hls_fill + self.rewind().map_or(Rate::ZERO, Rewind::room_for_copy));
+        origin.set_hls_fill(hls_fill);
         for (rendition, declared) in (0..).zip(&mut self.declared_rates) {
             if let Some(declared) = declared {
                 declared.is_outrun = origin.outruns_declared_rate(rendition);

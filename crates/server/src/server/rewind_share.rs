@@ -50,7 +50,6 @@ impl RewindShare {
             room_on_cap: for_leases.max(origin.stranger_budget().scaled(share)),
             on_edge: demand.in_use.max(demand.needed),
             for_partner: origin.edge_kept_for_partner(),
-            copy: self.rewind.copy_rate(),
         };
         let left =
             self.rewind.note_live(live, origin.is_active(), origin.is_partner_broadcasting());

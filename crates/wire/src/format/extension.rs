@@ -86,6 +86,11 @@ impl SignedExtensions {
         self.get(field.tag).is_some()
     }
 
+    /// Whether `field` would still fit, at its longest.
+    pub fn has_room_for<T>(&self, field: SignedField<T>) -> bool {
+        self.as_bytes().len() + 2 + field.max_len <= Self::MAX_LEN
+    }
+
     /// Adds `field`, which must not be present yet. Its table has left room for it.
     pub fn set<'a, T: Field<'a>>(&mut self, field: SignedField<T>, value: &T) {
         let mut bytes = Message::default();

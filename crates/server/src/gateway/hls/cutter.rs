@@ -2,50 +2,99 @@
 
 use std::time::Duration;
 
-use swarmcast_media::hls::Step;
-use swarmcast_proto::GenerationId;
+use blake3::Hasher;
+use swarmcast_media::hls::{Description, Probe, Step};
+use swarmcast_proto::{Generation, GenerationId, Manifest};
 
-use super::index::{Piece, longest};
+use super::pieces::{MOST_GENERATIONS, Piece, digest, longest};
 
 /// A keyframe sooner than this after the last does not begin a piece.
 const SHORTEST: Duration = Duration::from_millis(400);
 
-/// A piece that has yet to be numbered.
-pub(super) struct Cut {
-    pub piece: Piece,
-    pub follows_break: bool,
-}
-
+/// Its pieces have yet to be numbered.
 #[derive(Default)]
 pub(super) struct Cutter {
-    open: Option<Cut>,
-    /// The last keyframe's number and date.
-    keyframe: (u32, Duration),
+    probe: Probe,
+    /// What the probe last said, and its [`Piece::tracks`].
+    tracks: Option<(Description, u32)>,
+    open: Option<Piece>,
+    /// Has the open piece's bytes.
+    hasher: Hasher,
+    keyframe: Keyframe,
     /// No time has passed since it. A large picture fills several generations before its time is known.
     is_at_keyframe: bool,
+    /// The timestamps jump in the last generation.
+    pub has_just_broken: bool,
+    /// The last piece was dropped, since it is encrypted, or in a codec that we cannot put in MPEG-TS.
+    pub is_unsupported: bool,
+}
+
+/// The last, at which a piece may yet be made to begin.
+#[derive(Default)]
+struct Keyframe {
+    seq: u32,
+    date: Duration,
+    /// Of what the open piece had before it.
+    digest_before: u64,
+    /// Has the bytes from it on.
+    hasher: Hasher,
 }
 
 impl Cutter {
-    /// One whose first piece begins at `id`, which is in the group of that `keyframe`.
-    pub fn resume(id: GenerationId, keyframe: u32, date: Duration, follows_break: bool) -> Self {
-        let mut cutter = Self { keyframe: (keyframe, date), ..Self::default() };
-        cutter.begin(id, date, follows_break);
-        cutter.open.iter_mut().for_each(|it| it.follows_break = follows_break);
+    /// One that goes on after these generations, which begin with a keyframe and are in earlier pieces.
+    pub fn after(earlier: &[Generation]) -> Self {
+        let mut cutter = Self::default();
+        for generation in earlier {
+            let &Manifest { id, keyframe, .. } = generation.manifest();
+            cutter.probe.push(generation.bytes(), keyframe);
+            cutter.keyframe.seq = if keyframe { id.seq } else { cutter.keyframe.seq };
+        }
+        if let Some(last) = earlier.last() {
+            cutter.begin(last.id().next(), Duration::ZERO, false);
+            cutter.open.iter_mut().for_each(|it| it.follows_break = false);
+        }
         cutter
     }
 
+    /// `None` until a keyframe, and for a stream that cannot be MPEG-TS.
+    pub fn description(&self) -> Option<&Description> {
+        self.probe.description()
+    }
+
     /// Takes the next generation, which came at this `date`. Returns the piece that ends before it, if any does.
-    pub fn push(
+    pub fn push(&mut self, manifest: &Manifest, bytes: &[u8], date: Duration) -> Option<Piece> {
+        if manifest.last {
+            return self.finish();
+        }
+        let step = self.probe.push(bytes, manifest.keyframe);
+        if self.tracks.as_ref().map(|(it, _)| it) != self.probe.description() {
+            self.tracks = self.probe.description().map(|it| (it.clone(), fingerprint(it)));
+        }
+        let ended = self.take_step(manifest.id, manifest.keyframe, (bytes, date), step);
+        if let (Some(piece), Some((description, tracks))) = (&mut self.open, &self.tracks) {
+            let bits = description.captions.iter().zip(0..);
+            (piece.tracks, piece.captions) =
+                (*tracks, bits.map(|(&it, at)| u8::from(it) << at).sum());
+        }
+        self.is_unsupported = self.tracks.is_none() && (self.is_unsupported || ended.is_some());
+        ended.filter(|_| self.tracks.is_some())
+    }
+
+    /// The same for a generation that has been probed.
+    pub fn take_step(
         &mut self,
         id: GenerationId,
         keyframe: bool,
-        date: Duration,
+        (bytes, date): (&[u8], Duration),
         step: Step,
-    ) -> Option<Cut> {
+    ) -> Option<Piece> {
+        self.has_just_broken = step.is_break;
         if keyframe {
-            (self.keyframe, self.is_at_keyframe) = ((id.seq, date), true);
+            let digest_before = digest(&self.hasher);
+            self.keyframe = Keyframe { seq: id.seq, date, digest_before, hasher: Hasher::new() };
+            self.is_at_keyframe = true;
         }
-        let is_due = self.open.as_ref().map_or(keyframe, |Cut { piece, .. }| {
+        let is_due = self.open.as_ref().map_or(keyframe, |piece| {
             let stands_alone = piece.keyframe == piece.seqs.start;
             step.is_break
                 || (step.changes_sound && self.is_at_keyframe)
@@ -54,38 +103,58 @@ impl Cutter {
                     && piece.duration + step.duration > longest(0)
                     && !step.duration.is_zero())
         });
-        let cut = if is_due { self.begin(id, date, step.is_break) } else { None };
-        let Cut { piece, follows_break } = self.open.as_mut()?;
-        *follows_break |= step.changes_sound;
+        let ended = if is_due { self.begin(id, date, step.is_break) } else { None };
+        let piece = self.open.as_mut()?;
+        if piece.date.is_zero() {
+            piece.date = date;
+        }
+        piece.follows_break |= step.changes_sound;
         piece.seqs.end = id.seq + 1;
         piece.duration += step.duration;
         (piece.bytes, piece.frames) = (piece.bytes + step.bytes, piece.frames + step.frames);
+        self.hasher.update(bytes);
+        if self.is_at_keyframe {
+            self.keyframe.hasher.update(bytes);
+        }
         self.is_at_keyframe &= step.duration.is_zero();
-        cut
+        ended
     }
 
-    fn begin(&mut self, id: GenerationId, date: Duration, is_break: bool) -> Option<Cut> {
-        let (start, date) = if self.is_at_keyframe { self.keyframe } else { (id.seq, date) };
+    fn begin(&mut self, id: GenerationId, date: Duration, is_break: bool) -> Option<Piece> {
         let inherits_break =
-            self.open.as_ref().is_none_or(|it| it.follows_break && it.piece.duration.is_zero());
-        let mut ended = self.finish();
-        if let Some(Cut { piece, .. }) = &mut ended {
+            self.open.as_ref().is_none_or(|it| it.follows_break && it.duration.is_zero());
+        let (mut ended, keyframe) = (self.close(), &self.keyframe);
+        let (start, date) =
+            if self.is_at_keyframe { (keyframe.seq, keyframe.date) } else { (id.seq, date) };
+        if let Some(piece) = &mut ended {
             (piece.seqs.end, piece.is_continued) = (start, !self.is_at_keyframe && !is_break);
+            piece.digest = if self.is_at_keyframe { keyframe.digest_before } else { piece.digest };
         }
-        let piece = Piece {
-            rendition: id.epoch.rendition,
-            run: (id.epoch.count, id.epoch.nonce),
-            keyframe: self.keyframe.0,
+        self.hasher = if self.is_at_keyframe { keyframe.hasher.clone() } else { Hasher::new() };
+        self.open = Some(Piece {
+            epoch: id.epoch,
+            keyframe: keyframe.seq,
             seqs: start..start,
             date,
+            follows_break: is_break || inherits_break,
             ..Piece::default()
-        };
-        self.open = Some(Cut { piece, follows_break: is_break || inherits_break });
+        });
         ended
     }
 
     /// The piece that was growing.
-    pub fn finish(&mut self) -> Option<Cut> {
-        self.open.take().filter(|it| !it.piece.duration.is_zero())
+    pub fn finish(&mut self) -> Option<Piece> {
+        self.close().filter(|_| self.tracks.is_some())
     }
+
+    fn close(&mut self) -> Option<Piece> {
+        let is_playable =
+            |it: &Piece| !it.duration.is_zero() && it.generations().1 <= MOST_GENERATIONS;
+        Some(Piece { digest: digest(&self.hasher), ..self.open.take().filter(is_playable)? })
+    }
+}
+
+fn fingerprint(description: &Description) -> u32 {
+    let text = serde_json::to_vec(description).expect("it has only plain values");
+    digest(Hasher::new().update(&text)) as u32
 }

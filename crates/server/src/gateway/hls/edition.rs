@@ -1,98 +1,90 @@
-//! How a live playlist goes on when its next numbers may have been given to other video. See journal 1833.
+//! What a live playlist has from before its numbers last began afresh. See journals 1833 and 4600.
+//!
+//! Newcomers are given the past too, numbered backwards. Those who joined earlier may have had other
+//! video under those numbers, so a playlist's name says which past its players were given.
 
-use std::time::Duration;
+use super::index::Timeline;
+use super::numbering::PLACEHOLDERS;
+use super::pieces::{Piece, digest_of};
 
-use serde::{Deserialize, Serialize};
+/// So many values stand for a past, and so many for the number at which it ends: twelve digits in all.
+const PASTS: u64 = 100_000;
+const STARTS: u64 = 9_999_999;
 
-use super::pieces::{Piece, TARGETS};
-
-/// Fresh numbers are the seconds since this, the start of 2020, times [`PIECES_PER_SECOND`].
-/// So they rise even if the index is lost, and fit in 31 bits until 2042.
-const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
-const PIECES_PER_SECOND: u64 = 3;
-/// Renditions may be a few pieces apart.
-const MARGIN: u64 = 6;
-/// So many numbers before an edition's first are kept for placeholders. See journal 2651.
-pub(super) const PLACEHOLDERS: u64 = 3;
-
-/// A number and a count of discontinuities that are beyond any that were given before `date`.
-pub(super) fn fresh_numbers(date: Duration) -> (u64, u64) {
-    let seconds = date.saturating_sub(NUMBERED_SINCE).as_secs();
-    (seconds * PIECES_PER_SECOND, seconds)
+/// How one player's playlist begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Opening {
+    /// With the first piece whose number leads up to the newest.
+    #[default]
+    Live,
+    /// The same, but with placeholders until there are enough pieces, since the player knew earlier numbers.
+    AfterJump,
+    /// With the past.
+    Past,
 }
 
-/// What playlists add to every piece's numbers. Those who joined under another edition are given only
-/// the pieces that were cut under this one, since they would play the others again.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Edition {
-    /// About the number of its first piece, or 0 if every player gets the same.
-    pub id: u64,
-    shifts: [u64; TARGETS.len()],
-    break_shift: u64,
-    /// The number that players jumped to, or 0 if they saw no jump.
-    #[serde(default)]
-    pub jump: u64,
-    /// The date of its first piece.
-    since: Duration,
-    /// So many numbers from the `jump` on went to pieces that were cut before it opened.
-    #[serde(default)]
-    passed_over: u64,
+/// Whether a playlist of this `edition` may have a past.
+pub(super) fn has_past(edition: u64) -> bool {
+    !edition.is_multiple_of(PASTS)
 }
 
-impl Edition {
-    /// The one that opens `now`, after the `last` piece. Another origin is known to `lead` by so many numbers.
-    pub fn next(&self, last: &Piece, now: Duration, lead: u64) -> Self {
-        let id = fresh_numbers(now).0.max(self.number(last, 0) + lead + MARGIN) + PLACEHOLDERS;
-        Self {
-            id,
-            jump: id,
-            shifts: last.numbers.map(|it| id.saturating_sub(it + 1)),
-            break_shift: (id / PIECES_PER_SECOND).max(self.breaks(last) + 2) - last.breaks,
-            since: last.end(),
-            passed_over: 0,
+/// How it opens for those who `joined` under that edition, while newcomers to the `live` timeline are given the `current` one.
+pub(super) fn opening(joined: u64, current: u64, live: &Timeline) -> Opening {
+    match joined {
+        _ if has_past(joined) && joined == current => Opening::Past,
+        _ if is_short_of_jump(live) && joined / PASTS != current / PASTS => Opening::AfterJump,
+        _ => Opening::Live,
+    }
+}
+
+/// Whether it begins with a jump that may be under [`PLACEHOLDERS`] segments of the longest target ago.
+fn is_short_of_jump(live: &Timeline) -> bool {
+    let ends = live.pieces.front().zip(live.pieces.back());
+    ends.is_some_and(|(first, last)| {
+        let is_short = first
+            .numbers
+            .iter()
+            .zip(last.numbers)
+            .any(|(first, last)| last <= first + PLACEHOLDERS);
+        is_short && first.signed.is_some_and(|it| it.follows_jump)
+    })
+}
+
+/// The edition of a newcomer's playlist, which has this `past` before the `live` pieces. It is 0 if all get the same.
+pub(super) fn of(past: &Timeline, live: &Timeline) -> u64 {
+    let Some(first) = live.pieces.front() else { return 0 };
+    let start = (first.number() % STARTS + 1) * PASTS;
+    let Some(last) = past.pieces.back() else {
+        return if is_short_of_jump(live) { start } else { 0 };
+    };
+    // It stays the same as the window slides, and changes if anything is found to belong in between.
+    let nexts = past.pieces.iter().skip(1).map(Some).chain([None]);
+    let ends = past
+        .pieces
+        .iter()
+        .zip(nexts)
+        .filter(|(it, next)| next.is_none_or(|next| !next.adjoins(it)));
+    let facts = ends.flat_map(|(it, _)| [it.digest, last.number() - it.number()]);
+    start + digest_of(facts) % (PASTS - 1) + 1
+}
+
+/// The `live` timeline, with the `past` before it.
+pub(super) fn with_past(past: &Timeline, live: &Timeline) -> Timeline {
+    let mut whole = live.clone();
+    let Some((last, next)) = past.pieces.back().zip(live.pieces.front()) else { return whole };
+    let breaks = next.breaks.saturating_sub((next.follows_break || !next.adjoins(last)).into());
+    let renumber = |piece: &Piece| {
+        let mut numbers = piece.numbers;
+        for (target, own) in numbers.iter_mut().enumerate() {
+            *own = (*own + next.numbers[target]).checked_sub(last.numbers[target] + 1)?;
         }
-    }
-
-    /// The one of an index that begins afresh with this `number`.
-    pub fn beginning_at(number: u64) -> Self {
-        Self { id: number, jump: number, ..Self::default() }
-    }
-
-    /// The same numbers under another id, for those who are also given what came before the `oldest` piece.
-    pub fn renamed(&self, oldest: &Piece) -> Self {
-        let id = self.number(oldest, 0).max(self.id + 1);
-        Self { id, since: self.since.max(oldest.date), ..*self }
-    }
-
-    /// Leaves out all up to the `last` piece, which was listed after it opened but was broadcast before.
-    pub fn begin_after(&mut self, last: &Piece) {
-        let numbers = (self.number(last, 0) + 1).saturating_sub(self.jump);
-        (self.since, self.passed_over) =
-            (self.since.max(last.end()), self.passed_over.max(numbers));
-    }
-
-    /// No first segment for those who joined earlier has a higher number.
-    pub fn first_number(&self) -> u64 {
-        self.jump + self.passed_over
-    }
-
-    /// Stands for all who get the same playlists as one who `joined` under the edition with that id.
-    pub fn class_of(&self, joined: u64) -> u64 {
-        if [self.id, self.jump].contains(&joined) { joined } else { 0 }
-    }
-
-    /// The media sequence number of the segment that has `piece`.
-    pub fn number(&self, piece: &Piece, target: usize) -> u64 {
-        piece.numbers[target] + self.shifts[target]
-    }
-
-    /// Its discontinuity sequence number.
-    pub fn breaks(&self, piece: &Piece) -> u64 {
-        piece.breaks + self.break_shift
-    }
-
-    /// Whether `piece` was cut under it.
-    pub fn has(&self, piece: &Piece) -> bool {
-        piece.middle() > self.since
-    }
+        Some(Piece {
+            numbers,
+            breaks: (piece.breaks + breaks).checked_sub(last.breaks)?,
+            ..piece.clone()
+        })
+    };
+    past.pieces.iter().rev().map_while(renumber).for_each(|it| whole.pieces.push_front(it));
+    whole.heading.languages.recall(&past.heading.languages, last.end());
+    whole
 }

@@ -1,55 +1,58 @@
 //! What every playlist is made from: each rendition as a list of pieces. See journal 1420.
-//!
-//! It holds no video, and each piece says all that there is to say of it. So it can be saved, and copied
-//! to the other origin, and the playlists then go on unbroken after a restart or a takeover.
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::Description;
 use swarmcast_proto::MAX_RENDITIONS;
 
-use super::edition::{Edition, PLACEHOLDERS, fresh_numbers};
 use super::languages::Languages;
-use super::pieces::{Address, Pieces};
-pub(super) use super::pieces::{Piece, TARGETS, longest};
+use super::names::Content;
+use super::pieces::{Piece, TARGETS, longest};
 
 /// Pieces are kept for this long beyond the window, for players that hold an older playlist.
 pub(super) const KEPT: Duration = Duration::from_secs(60);
-/// Numbers that were only read from the disk go on if they are this fresh, as after a restart.
-const RESTART: Duration = Duration::from_secs(15);
-/// Renditions date the same keyframe within this much.
-const SAME_DATE: Duration = Duration::from_millis(350);
+/// A cache that is no more pieces ahead than this has had the same video sooner, from the other origin.
+pub(super) const MOST_LEAD: u64 = 5;
 
 /// What is known of a rendition besides its pieces.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Heading {
+    /// The newest.
     pub description: Description,
-    /// As they stood before that.
-    #[serde(default)]
     pub languages: Languages,
     pub is_ended: bool,
-    /// It is encrypted, or in a codec that we cannot put in MPEG-TS.
-    pub is_unsupported: bool,
 }
 
-/// A change to an index.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Record {
-    Piece(Piece),
-    Heading(u8, Heading),
-    /// A piece that is not in its rendition's timeline.
-    Unlisted(Piece),
-    Edition(Edition),
+/// Names the newest piece of a live playlist. It is that playlist's entity tag. See journal 2650.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Tag {
+    pub rendition: usize,
+    pub number: u64,
+    mark: u64,
 }
 
-/// How far a copy of an index has got: the number and the mark of each rendition's last piece.
-pub(super) type Cursor = [Option<(u64, u64)>; MAX_RENDITIONS];
+impl Tag {
+    pub fn parse(text: &str, rendition: usize) -> Option<Self> {
+        let (number, mark) = text.trim_matches('"').split_once('~')?;
+        Some(Self {
+            rendition,
+            number: number.parse::<u32>().ok()?.into(),
+            mark: mark.parse().ok()?,
+        })
+    }
+}
+
+impl fmt::Display for Tag {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}~{}", self.number, self.mark)
+    }
+}
 
 /// One rendition's pieces, which are numbered without gaps.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Timeline {
     pub pieces: VecDeque<Piece>,
     pub heading: Heading,
@@ -87,12 +90,6 @@ impl Timeline {
         let is_first_whole = self.pieces.front().is_some_and(|it| it.seqs.start == it.keyframe);
         std::iter::successors(before(self.pieces.len()), move |it| before(it.start))
             .filter(move |it| (it.start > 0 || is_first_whole) && self.is_whole(it.clone(), target))
-    }
-
-    pub fn languages(&self) -> Languages {
-        let mut languages = self.heading.languages.clone();
-        languages.follow(&self.heading.description, self.end());
-        languages
     }
 
     /// The pieces that a newcomer may play, newest first: those of the last [`KEPT`], or after the end all.
@@ -134,17 +131,33 @@ impl Timeline {
         Some(())
     }
 
-    /// The place of `piece`, unless its number is now another run's.
-    pub fn find(&self, piece: &Piece) -> Option<usize> {
-        self.place_of(piece.number()).filter(|&it| self.pieces[it].mark() == piece.mark())
+    /// Lists `piece` next.
+    pub fn append(&mut self, mut piece: Piece) {
+        self.place_next(&mut piece);
+        self.pieces.push_back(piece);
     }
 
-    pub fn forget_before(&mut self, date: Duration) {
-        self.pieces.drain(..self.pieces.partition_point(|it| it.end() < date));
+    /// That of the playlists of this `rendition`.
+    pub fn tag(&self, rendition: usize) -> Option<Tag> {
+        self.pieces.back().map(|it| Tag { rendition, number: it.number(), mark: it.mark() })
+    }
+
+    /// Whether it has other video than a cache has `had` under the same number, or before that.
+    pub fn contradicts(&self, had: Tag) -> bool {
+        self.place_of(had.number).is_some_and(|it| self.pieces[it].mark() != had.mark)
+    }
+
+    /// The same, or it has yet to reach that number.
+    pub fn lacks(&self, had: Tag) -> bool {
+        self.contradicts(had) || self.pieces.back().is_none_or(|it| it.number() < had.number)
     }
 
     /// The numbers of a next piece of this `duration`.
-    fn next_numbers(&self, duration: Duration, stands_apart: bool) -> Option<[u64; TARGETS.len()]> {
+    pub fn next_numbers(
+        &self,
+        duration: Duration,
+        stands_apart: bool,
+    ) -> Option<[u64; TARGETS.len()]> {
         let last = self.pieces.back()?;
         Some(std::array::from_fn(|target| {
             let open = self.segment_at(self.pieces.len() - 1, target);
@@ -156,35 +169,13 @@ impl Timeline {
     }
 }
 
-/// What an index that was read from the disk may lack of the numbers that players have had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Provenance {
-    /// Those that another origin has given since.
-    #[default]
-    LastRun,
-    /// None: the last run wrote that very file, and there is no other origin.
-    OnlyOrigin,
-    /// Any, however new it looks: it may have been put back.
-    Copy,
-}
-
 #[derive(Default)]
 pub(super) struct Index {
-    /// What is listed, as it was broadcast.
     pub timelines: [Timeline; MAX_RENDITIONS],
-    pub pieces: Pieces,
-    pub edition: Edition,
-    /// When a rendition's timestamps last jumped. Another's piece from then may be cut before its own.
-    pub last_break: Duration,
     /// Its playlists have the replay's names.
     pub is_replay: bool,
     /// How far back players may go.
     pub window: Duration,
-    /// This process has made the newest pieces, or has had them from the origin that did.
-    pub is_current: bool,
-    pub provenance: Provenance,
-    /// Somebody has asked for a media playlist, and so would see fresh numbers as a jump.
-    pub has_players: bool,
 }
 
 impl Index {
@@ -192,218 +183,13 @@ impl Index {
         self.timelines.iter().map(Timeline::end).max().unwrap_or_default()
     }
 
-    /// Has numbers begin afresh, by the clock, which is beyond any that have been given. No piece is forgotten.
-    pub fn renumber(&mut self) {
-        self.timelines.iter_mut().for_each(|it| it.pieces.clear());
-        self.edition = Edition::default();
+    /// Of any rendition, or 0.
+    pub fn newest_number(&self) -> u64 {
+        self.timelines.iter().filter_map(|it| Some(it.pieces.back()?.number())).max().unwrap_or(0)
     }
 
-    /// The timeline that goes furthest.
-    fn leader(&self) -> &Timeline {
-        self.timelines.iter().max_by_key(|it| it.end()).expect("there are several")
-    }
-
-    /// See [`Edition::next`].
-    pub fn open_edition(&mut self, now: Duration, lead: u64) {
-        if let Some(last) = self.leader().pieces.back() {
-            self.edition = self.edition.next(last, now, lead);
-        }
-    }
-
-    /// More may have been listed than it knows of. Without a window, the video that it knows of is gone.
-    pub fn skip_numbers(&mut self, now: Duration) {
-        if self.window.is_zero() { self.renumber() } else { self.open_edition(now, 0) }
-    }
-
-    /// Whether it was only read from the disk, and is a copy or is older than a restart would make it.
-    pub fn is_old(&self, now: Duration) -> bool {
-        !self.is_current && (self.provenance == Provenance::Copy || self.end() + RESTART < now)
-    }
-
-    /// Whether its next number may have been used, by the other origin or before this disk was put back.
-    pub fn is_in_doubt(&self, now: Duration) -> bool {
-        self.is_old(now) && self.provenance != Provenance::OnlyOrigin
-    }
-
-    /// Whether it was only read from the disk, and yet has all that players can have had by `now`.
-    /// In a break they are then given that again, since an error would end them. See journal 3902.
-    pub fn may_be_repeated(&self, now: Duration, has_partner: bool) -> bool {
-        let may_be_behind =
-            self.provenance == Provenance::Copy || (has_partner && self.is_old(now));
-        !(self.is_current || self.end().is_zero() || may_be_behind)
-    }
-
-    /// The edition in the names of a newcomer's playlists. There is none if every player gets the same.
-    pub fn edition_to_join(&self) -> u64 {
-        let mut oldest = self.timelines.iter().filter_map(|it| it.pieces.front());
-        let edition = &self.edition;
-        let is_past_its_start = |it| edition.has(it) && edition.number(it, 0) > edition.id;
-        if oldest.all(is_past_its_start) { 0 } else { edition.id }
-    }
-
-    /// What ended before this is of no more use, once there is a piece of that `date`.
-    pub fn kept_since(&self, date: Duration) -> Duration {
-        date.saturating_sub(self.window + KEPT)
-    }
-
-    /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.
-    pub fn add(&mut self, mut piece: Piece, follows_break: bool) {
-        if follows_break && self.end() < self.kept_since(piece.date) {
-            self.renumber();
-        } else if follows_break && self.is_in_doubt(piece.date) {
-            self.skip_numbers(piece.date);
-        }
-        if follows_break {
-            self.stand_ins_before(&piece).into_iter().for_each(|it| self.append(it));
-        }
-        piece.follows_break = follows_break || self.lacks_break(&piece);
-        self.is_current = true;
-        self.append(piece);
-    }
-
-    /// Lists `piece` next in its timeline.
-    pub fn append(&mut self, mut piece: Piece) {
-        let own = &self.timelines[usize::from(piece.stands_in_for.unwrap_or(piece.rendition))];
-        if own.place_next(&mut piece).is_none() {
-            (piece.numbers, piece.breaks) = self.first_numbers(&piece);
-            if self.has_players && self.end().is_zero() {
-                piece.numbers = piece.numbers.map(|it| it + PLACEHOLDERS);
-                (piece.breaks, self.edition) =
-                    (piece.breaks + 1, Edition::beginning_at(piece.number()));
-            }
-        }
-        self.apply(Record::Piece(piece));
-    }
-
-    /// Lists the `pieces` with which a `rendition`'s last run stopped. If numbers have jumped since then,
-    /// players may have had that video from the other origin, so only newcomers get it. See journal 3900.
-    pub fn append_tail(&mut self, rendition: usize, pieces: Vec<Piece>) {
-        let last = self.timelines[rendition].pieces.back();
-        let has_jumped = self.edition.jump != 0 && last.is_some_and(|it| !self.edition.has(it));
-        pieces.into_iter().for_each(|it| self.append(it));
-        if has_jumped && let Some(last) = self.timelines[rendition].pieces.back() {
-            self.edition.begin_after(last);
-        }
-    }
-
-    /// Another rendition's pieces for the gap that `piece` follows, so that all go on with the same numbers.
-    fn stand_ins_before(&self, piece: &Piece) -> Vec<Piece> {
-        let Some(last) = self.timelines[usize::from(piece.rendition)].pieces.back() else {
-            return Vec::new();
-        };
-        let is_had = |it: &&Piece| {
-            it.date + SAME_DATE < last.end()
-                || it.number() <= last.number()
-                || it.seqs.start != it.keyframe
-        };
-        // Two runs' dates agree only as well as their machines' clocks.
-        let is_earlier = |it: &&Piece| it.run != piece.run || it.middle() < piece.date;
-        let stand_in = |it: &Piece| Piece {
-            stands_in_for: Some(piece.rendition),
-            address: if it.address == Address::Listed {
-                Address::Renumbered(it.number())
-            } else {
-                it.address
-            },
-            ..it.clone()
-        };
-        self.leader()
-            .pieces
-            .iter()
-            .skip_while(is_had)
-            .take_while(is_earlier)
-            .map(stand_in)
-            .collect()
-    }
-
-    /// Whether another rendition has had more discontinuities by the time of `piece`. Players match
-    /// renditions by counting those, so each must have them all.
-    fn lacks_break(&self, piece: &Piece) -> bool {
-        let last = self.timelines[usize::from(piece.rendition)].pieces.back();
-        last.filter(|_| piece.seqs.start == piece.keyframe).is_some_and(|last| {
-            let is_no_later = |it: &&Piece| it.date < last.end() + SAME_DATE;
-            let mut others =
-                self.timelines.iter().filter_map(|it| it.pieces.iter().rfind(is_no_later));
-            others.any(|it| it.breaks > last.breaks)
-                || piece.date.abs_diff(self.last_break) < piece.duration / 2
-        })
-    }
-
-    /// Players change rendition by number, so one that begins late takes the numbers that the others are at.
-    fn first_numbers(&self, piece: &Piece) -> ([u64; TARGETS.len()], u64) {
-        let leader = self.leader();
-        let is_no_earlier = |it: &&Piece| it.middle() > piece.date;
-        let same = leader.pieces.iter().rev().take_while(is_no_earlier).last();
-        let next = || {
-            leader.next_numbers(piece.duration, true).zip(leader.pieces.back().map(|it| it.breaks))
-        };
-        let (number, breaks) = fresh_numbers(piece.date);
-        let by_date = ([number; TARGETS.len()], breaks);
-        same.map(|it| (it.numbers, it.breaks)).or_else(next).unwrap_or(by_date)
-    }
-
-    /// In its timeline, a piece replaces any with its number, and all after that.
-    pub fn apply(&mut self, record: Record) {
-        let rendition = usize::from(match &record {
-            Record::Piece(it) | Record::Unlisted(it) => it.stands_in_for.unwrap_or(it.rendition),
-            Record::Heading(rendition, _) => *rendition,
-            Record::Edition(_) => 0,
-        });
-        match record {
-            _ if rendition >= MAX_RENDITIONS => {}
-            // A run that ends the broadcast before it has any video knows nothing of the tracks.
-            Record::Heading(_, Heading { is_ended: true, is_unsupported: true, .. }) => {
-                self.timelines[rendition].heading.is_ended = true;
-            }
-            Record::Heading(_, heading) => self.timelines[rendition].heading = heading,
-            Record::Edition(edition) => self.edition = edition,
-            Record::Unlisted(piece) => self.pieces.insert(piece),
-            Record::Piece(mut piece) => {
-                let (since, timeline) =
-                    (self.kept_since(piece.date), &mut self.timelines[rendition]);
-                let before = piece.number().checked_sub(1).and_then(|it| timeline.place_of(it));
-                // Release 0.5 saved only the count.
-                piece.follows_break |=
-                    before.is_some_and(|it| timeline.pieces[it].breaks != piece.breaks);
-                timeline.pieces.truncate(before.map_or(0, |it| it + 1));
-                timeline.forget_before(since);
-                timeline.pieces.push_back(piece.clone());
-                self.pieces.forget_before(since);
-                if piece.address == Address::Listed {
-                    self.pieces.insert(piece);
-                }
-            }
-        }
-    }
-
-    pub fn unlisted(&self) -> impl Iterator<Item = Record> {
-        let is_unlisted =
-            |it: &&Piece| self.timelines[usize::from(it.rendition)].find(it).is_none();
-        self.pieces.iter().filter(is_unlisted).cloned().map(Record::Unlisted)
-    }
-
-    pub fn cursor(&self) -> Cursor {
-        self.timelines.each_ref().map(|it| it.pieces.back().map(|it| (it.number(), it.mark())))
-    }
-
-    /// What a copy at `cursor` lacks, with at `most` so many pieces of each rendition. A copy whose last
-    /// piece is not ours is given all.
-    pub fn records_after(&self, cursor: &Cursor, most: usize) -> Vec<Record> {
-        let mut records = Vec::new();
-        for ((rendition, timeline), last) in (0..).zip(&self.timelines).zip(cursor) {
-            let shared = last.and_then(|(number, mark)| {
-                timeline.place_of(number).filter(|&it| timeline.pieces[it].mark() == mark)
-            });
-            let lacking = timeline.pieces.range(shared.map_or(0, |it| it + 1)..);
-            let is_ended = timeline.heading.is_ended && lacking.len() <= most;
-            records.extend(lacking.take(most).cloned().map(Record::Piece));
-            if !timeline.pieces.is_empty() {
-                records.push(Record::Heading(
-                    rendition,
-                    Heading { is_ended, ..timeline.heading.clone() },
-                ));
-            }
-        }
-        records
+    /// Whether there may be a playlist of this `content`. Until there is video, there may be any.
+    pub fn may_have(&self, content: Content) -> bool {
+        self.end().is_zero() || self.timelines.iter().any(|it| it.heading.languages.has(content))
     }
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use swarmcast_media::hls::{Description, Selection, Silence, Sound};
 
 use super::names::{Content, FIRST_LABEL, Label};
@@ -11,14 +10,13 @@ const MOST_SOUNDS: u8 = 8;
 const MOST_SUBTITLES: u8 = 16;
 
 /// The tracks that a rendition has offered apart from its picture.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Languages {
     pub sounds: Numbered<Sound>,
     pub subtitles: Numbered<String>,
     /// Those of CC1 to CC4.
     pub captions: Numbered<u8>,
     /// The codec of the first sound, when there last was any.
-    #[serde(default)]
     sound_codec: Option<String>,
 }
 
@@ -36,14 +34,12 @@ impl Languages {
         self.captions.follow(&Vec::from_iter(channels), date, u8::MAX);
     }
 
-    /// Takes `tracks` that there were until this `date`, which may be long past.
-    pub fn recall(&mut self, tracks: &Description, date: Duration) {
-        let mut then = Self::default();
-        then.follow(tracks, date);
-        self.sound_codec = self.sound_codec.take().or(then.sound_codec);
-        self.sounds.recall(then.sounds, date);
-        self.subtitles.recall(then.subtitles, date);
-        self.captions.recall(then.captions, date);
+    /// Takes those that there were `then`, until this `date`, which may be long past.
+    pub fn recall(&mut self, then: &Self, date: Duration) {
+        self.sound_codec = self.sound_codec.take().or_else(|| then.sound_codec.clone());
+        self.sounds.recall(&then.sounds, date);
+        self.subtitles.recall(&then.subtitles, date);
+        self.captions.recall(&then.captions, date);
     }
 
     /// What a newcomer is to be given where there is no sound. See journal 2661.
@@ -102,7 +98,7 @@ impl Labelled for u8 {
 }
 
 /// In the order of their coming. Each has the date since which it has been gone, if it is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Numbered<T>(Vec<(T, Option<Duration>)>);
 
 impl<T> Default for Numbered<T> {
@@ -135,8 +131,9 @@ impl<T: Labelled> Numbered<T> {
         present.map(|(label, (track, _))| (label, track))
     }
 
-    fn recall(&mut self, then: Self, date: Duration) {
-        for (label, (track, _)) in then.labels().zip(&then.0) {
+    fn recall(&mut self, then: &Self, date: Duration) {
+        for (label, (track, gone)) in then.labels().zip(&then.0) {
+            let date = gone.unwrap_or(date);
             match self.place_of(label) {
                 Some(place) => self.0[place].1 = self.0[place].1.map(|gone| gone.max(date)),
                 None if self.0.len() < MOST_SUBTITLES.into() => {

@@ -1,106 +1,111 @@
-//! What must happen before a player is given a live playlist, so that no number names two segments.
+//! What the live playlists list, worked out from the log whenever that has a new cut.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use swarmcast_proto::{Epoch, MAX_RENDITIONS};
 
-use super::super::slow_work::once;
-use super::follower::{catch_up, read_place};
-use super::handover::{avoid_numbers, conflict};
-use super::index::{Cursor, Provenance, TARGETS};
-use super::names::File;
+use super::index::{Heading, Index, KEPT, Timeline};
+use super::live::{self, Tail};
+use super::pieces::Pieces;
+use super::recut;
 use super::state::State;
-use crate::clock;
+use super::tracks::Descriptions;
+use crate::log::Archive;
 
-/// A follower that takes longer than this over a piece holds up no player.
-const FOLLOWER_WAIT: Duration = Duration::from_millis(900);
+/// All that a listing follows from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Basis {
+    /// The archive's.
+    pub revision: u64,
+    /// The epoch that is being signed or followed.
+    run: Option<Epoch>,
+    /// The broadcast was ended while no origin ran, so no generation says so.
+    is_over: bool,
+}
 
-/// Opens an edition if whoever asks for `file` may know numbers that the index does not.
-/// A cache says which it has `had`.
-pub(super) fn note_request(state: &Arc<State>, file: File, had: &Cursor) {
-    let was_elsewhere = state.handover.lock().note_request(clock::now());
-    match file {
-        _ if state.index.borrow().timelines[0].heading.is_ended => {}
-        File::Playlist { track, target, is_replay: false, .. } => {
-            state.demand.lock()[usize::from(track.rendition)]
-                .expect_return(clock::now(), TARGETS[target]);
-            // A cache may take the segments from the other origin's copy, which must go on being made.
-            state.demand.lock()[usize::from(track.rendition)].note(false);
-            state.index.send_if_modified(|index| {
-                index.has_players = true;
-                if was_elsewhere {
-                    index.open_edition(clock::wall(), 0);
-                }
-                avoid_numbers(index, had, clock::wall()) || was_elsewhere
-            });
+#[derive(Default)]
+pub(super) struct Listing {
+    pub basis: Basis,
+    pub pieces: Pieces,
+    pub index: Index,
+}
+
+/// What outlasts one listing.
+#[derive(Default)]
+struct Work {
+    descriptions: Descriptions,
+    /// A player may go on asking for a language that the log no longer has.
+    headings: [Heading; MAX_RENDITIONS],
+}
+
+#[derive(Default)]
+pub(super) struct Listings {
+    latest: Arc<Mutex<Arc<Listing>>>,
+    work: Arc<tokio::sync::Mutex<Work>>,
+}
+
+impl Listings {
+    /// The last that was made.
+    pub fn latest(&self) -> Arc<Listing> {
+        self.latest.lock().clone()
+    }
+
+    /// One that is up to date. `None` until the log has been indexed. If the caller stops waiting, the work goes on.
+    pub async fn current(&self, state: &State, is_after_end: bool) -> Option<Arc<Listing>> {
+        let archive = Some(state.archive()).filter(|it| it.is_loaded())?.clone();
+        let basis = || {
+            let (revision, standing) = (archive.index().revision(), state.standing.lock());
+            Basis { revision, run: standing.run, is_over: is_after_end && !standing.is_on_air }
+        };
+        let if_current = || Some(self.latest()).filter(|it| it.basis == basis());
+        if let Some(listing) = if_current() {
+            return Some(listing);
         }
-        File::Master { .. } => settle(state),
-        _ => {}
+        let mut work = self.work.clone().lock_owned().await;
+        if let Some(listing) = if_current() {
+            return Some(listing);
+        }
+        let (basis, window, latest) = (basis(), state.window(), self.latest.clone());
+        let make = move || {
+            let listing = Arc::new(work.list(basis, window, &archive));
+            *latest.lock() = listing.clone();
+            listing
+        };
+        tokio::task::spawn_blocking(make).await.ok()
     }
 }
 
-/// The newest piece in the copy of `file` that a cache holds, by the `tag` that it was given with that.
-pub(super) fn cached_piece(file: File, tag: Option<&str>) -> Cursor {
-    let mut had = Cursor::default();
-    if let File::Playlist { track, is_replay: false, .. } = file {
-        had[usize::from(track.rendition)] = tag.and_then(|it| read_place(it.trim_matches('"')));
-    }
-    had
-}
-
-/// Whether a cache has `had` what the index lacks.
-pub(super) fn is_behind(state: &State, had: &Cursor) -> bool {
-    conflict(&state.index.borrow(), had).is_some()
-}
-
-/// Opens an edition if a live index [`is_behind`]. Returns whether it has.
-pub(super) fn jump_if_behind(state: &State, had: &Cursor) -> bool {
-    is_behind(state, had)
-        && state.index.send_if_modified(|index| {
-            !index.timelines[0].heading.is_ended && avoid_numbers(index, had, clock::wall())
-        })
-}
-
-/// Whether an index that [`is_behind`] has ended, and the other origin should still be asked for its own end.
-/// If so, whoever wants `file` may be back for ours.
-pub(super) fn defers_end(state: &State, file: File) -> bool {
-    let end = Some(state.index.borrow())
-        .filter(|it| it.timelines[0].heading.is_ended)
-        .map(|it| it.cursor());
-    let defers = end.is_some_and(|it| state.handover.lock().note_short_end(clock::now(), it));
-    if defers && let File::Playlist { track, target, .. } = file {
-        state.demand.lock()[usize::from(track.rendition)]
-            .expect_return(clock::now(), TARGETS[target]);
-    }
-    defers
-}
-
-/// Makes an index from the disk fit to be served, since in a break no new piece comes to do that.
-pub(super) fn settle(state: &Arc<State>) {
-    let Some(rewind) = state.rewind.get() else { return };
-    if state.index.borrow().is_old(clock::wall()) && state.is_settling.set(()).is_ok() {
-        let (state, partner) = (state.clone(), rewind.partner());
-        std::thread::spawn(move || {
-            partner.into_iter().for_each(|it| catch_up(it, &state));
-            state.index.send_modify(|index| {
-                if !index.is_current && !index.end().is_zero() {
-                    if index.provenance != Provenance::OnlyOrigin {
-                        index.skip_numbers(clock::wall());
-                    }
-                    index.is_current = true;
-                }
-            });
+impl Work {
+    fn list(&mut self, basis: Basis, window: Duration, archive: &Archive) -> Listing {
+        let index = archive.index();
+        let (pieces, is_over) = (Pieces::of(&index), basis.is_over || index.is_over());
+        // The renditions of a running origin sign their ends one by one.
+        let has_ended = std::array::from_fn::<_, MAX_RENDITIONS, _>(|rendition| {
+            let own = basis.run.map(|run| Epoch { rendition: rendition as u8, ..run });
+            is_over && own.is_none_or(|it| index.last_of(it).is_none() || index.has_end_of(it))
         });
+        drop(index);
+        let mut timelines = live::timelines(&pieces, basis.run);
+        for (rendition, timeline) in timelines.iter_mut().enumerate() {
+            live::keep_newest(timeline, window.max(KEPT) + KEPT);
+            if has_ended[rendition] {
+                append_tail(timeline, archive);
+            }
+            let heading = &mut self.headings[rendition];
+            self.descriptions.follow(heading, rendition, timeline, archive);
+            timeline.heading = Heading { is_ended: has_ended[rendition], ..heading.clone() };
+        }
+        Listing { basis, pieces, index: Index { timelines, window, is_replay: false } }
     }
 }
 
-/// Waits until the other origin could go on with all that `file` would list.
-pub(super) async fn wait_for_follower(state: &State, file: File) {
-    let File::Playlist { track, is_replay: false, .. } = file else { return };
-    let may_list = || {
-        let index = state.index.borrow();
-        state.handover.lock().may_list(clock::now(), &index, track.rendition.into())
-    };
-    let _ = timeout(FOLLOWER_WAIT, once(may_list)).await;
+/// Lists what follows the last cut of a broadcast that is over, since nobody will sign one for that.
+fn append_tail(timeline: &mut Timeline, archive: &Archive) {
+    let Some(last) = timeline.pieces.back().cloned() else { return };
+    let Tail { listed, unlisted, .. } = Tail::after(&last, archive);
+    recut::cut(&listed, &unlisted, true, |_| last.end())
+        .into_iter()
+        .for_each(|it| timeline.append(it));
 }

@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use hyper::body::Bytes;
 use hyper::{StatusCode, Uri, header};
 use swarmcast_proto::edge::HLS_PLAYLIST;
-use swarmcast_proto::{Epoch, Generation};
+use swarmcast_proto::{Generation, Manifest};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -21,7 +21,8 @@ const SEGMENTS_PER_SECOND: u64 = 3;
 const BREAKS_SINCE_UNIX_S: u64 = 1_577_836_800;
 
 struct Run {
-    epoch: Epoch,
+    /// That of its last generation.
+    last: Manifest,
     /// Differs from every other run's, so that no address ever has two contents.
     folder: String,
     began: SystemTime,
@@ -31,17 +32,23 @@ struct Run {
 }
 
 impl Run {
-    fn new(epoch: Epoch) -> Self {
+    fn new(first: &Manifest) -> Self {
         let began = SystemTime::now();
         // A takeover's count is only one above the last, however long that one ran.
         let seconds = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        let seconds = seconds.max(epoch.count);
+        let seconds = seconds.max(first.term().count);
         let segments = Segmenter::low_latency(
             seconds.saturating_mul(SEGMENTS_PER_SECOND),
             seconds.saturating_sub(BREAKS_SINCE_UNIX_S),
         );
-        let folder = format!("{:016x}", epoch.nonce);
-        Self { epoch, folder, began, segments, is_superseded: false }
+        // Its bytes depend on where it began, which no other process need share.
+        let unique = [
+            first.term().nonce,
+            first.id.seq.into(),
+            began.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as u64,
+        ];
+        let folder = format!("{:016x}", super::pieces::digest_of(unique));
+        Self { last: first.clone(), folder, began, segments, is_superseded: false }
     }
 }
 
@@ -58,8 +65,8 @@ pub(super) struct LowLatency(watch::Sender<State>);
 impl LowLatency {
     /// Takes every generation, once it is durable.
     pub fn push(&self, generation: &Generation) {
-        let epoch = generation.id().epoch;
-        if epoch.rendition != 0 {
+        let manifest = generation.manifest();
+        if manifest.id.epoch.rendition != 0 {
             return;
         }
         self.0.send_if_modified(|State { run, broadcaster }| {
@@ -67,8 +74,9 @@ impl LowLatency {
             if broadcaster.is_some() {
                 return false;
             }
-            run.take_if(|it| it.epoch != epoch);
-            let Run { segments, .. } = run.get_or_insert_with(|| Run::new(epoch));
+            run.take_if(|it| it.is_superseded || !manifest.follows(&it.last));
+            let Run { segments, last, .. } = run.get_or_insert_with(|| Run::new(manifest));
+            *last = manifest.clone();
             let before = segments.next_part();
             segments.push(generation);
             if generation.manifest().last {

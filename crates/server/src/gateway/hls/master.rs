@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use swarmcast_media::hls::Sound;
 
-use super::index::{Index, TARGETS, Timeline, longest};
+use super::index::{Index, Timeline};
 use super::languages::Languages;
 use super::names::{Content, File, Label, Track};
+use super::pieces::{TARGETS, longest};
 
 /// A rendition that is this far behind the others has stopped.
 const STOPPED: Duration = Duration::from_secs(12);
@@ -16,8 +17,11 @@ pub(super) const ENOUGH_TO_START: Duration = Duration::from_millis(3_500);
 /// A peak is taken over pieces at least this long, which is half the least target.
 const PEAK_TIME: Duration = Duration::from_secs(1);
 
+/// The edition in the names of each rendition's playlists.
+pub(super) type Editions = [u64; swarmcast_proto::MAX_RENDITIONS];
+
 /// `None` until a player could start.
-pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
+pub(super) fn write(index: &Index, left_out: u8, editions: Editions) -> Option<String> {
     let is_live = |it: &Timeline| !it.pieces.is_empty() && it.end() + STOPPED > index.end();
     let listed =
         (0u8..).zip(&index.timelines).filter(|(id, it)| is_live(it) && left_out >> id & 1 == 0);
@@ -28,7 +32,7 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
     }
     // Every rendition has all the sound and subtitles, so players take those from the first.
     let (first, leader) = listed[0];
-    let (languages, since) = (leader.languages(), leader.end().saturating_sub(index.window));
+    let (languages, since) = (&leader.heading.languages, leader.end().saturating_sub(index.window));
     let mut separate = Vec::from_iter(languages.sounds.since(since));
     // The default is the one that the encoder now lists first.
     if let [default, _, ..] = &leader.heading.description.sounds[..] {
@@ -39,7 +43,7 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
         track: Track { rendition, content, silence },
         target,
         is_replay: index.is_replay,
-        edition: index.edition_to_join(),
+        edition: editions[usize::from(rendition)],
     };
     let mut text = String::from("#EXTM3U\n#EXT-X-VERSION:3\n");
     if listed
@@ -49,7 +53,7 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
         text += "#EXT-X-INDEPENDENT-SEGMENTS\n";
     }
     let groups =
-        write_groups(&mut text, &separate, (&languages, since), |content| playlist(first, content));
+        write_groups(&mut text, &separate, (languages, since), |content| playlist(first, content));
     for (rendition, timeline) in listed {
         let own = &timeline.heading.description;
         let (content, sounds) = match (&separate[..], &own.sounds[..]) {
@@ -77,9 +81,9 @@ pub(super) fn write(index: &Index, left_out: u8) -> Option<String> {
     Some(text)
 }
 
-/// A player begins three targets from the end. That must not be in an earlier run, which may be gone.
+/// A player begins three targets from the end. That must not be in an earlier run, which may be long past.
 fn can_start(timeline: &Timeline, target: usize) -> bool {
-    let run_at = |place: usize| timeline.pieces[place].run;
+    let run_at = |place: usize| timeline.pieces[place].epoch.run();
     let run = run_at(timeline.pieces.len() - 1);
     let of_run = timeline.segments(target).take_while(|it| run_at(it.start) == run).take(64);
     let made: Duration = of_run.map(|it| timeline.duration_of(it)).sum();

@@ -7,11 +7,12 @@ use std::str::FromStr;
 use swarmcast_media::hls::Silence;
 use swarmcast_proto::{Epoch, MAX_RENDITIONS, SigningKey};
 
-use super::pieces::{Address, Piece, TARGETS};
-use crate::Seal;
+use super::pieces::{Piece, TARGETS, digest};
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
 const PIECES_PER_FOLDER: u64 = 32;
+/// A signed segment's name ends in so many values of a hash of its video.
+const DIGESTS: u64 = 1_000_000_000;
 /// The bit in the name of a rebuilt segment for [`Piece::is_cut_short`].
 pub(super) const CUT_SHORT: u64 = 1 << 15;
 
@@ -86,11 +87,36 @@ impl Track {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum File {
     /// It leaves out the renditions whose bits are set.
-    Master { left_out: u8 },
+    Master {
+        left_out: u8,
+    },
     /// Its target is at this place in [`TARGETS`]. Its players joined under this `edition`, unless that is 0.
-    Playlist { track: Track, target: usize, is_replay: bool, edition: u64 },
-    /// So many pieces, from the one with the number `first`. With none, see [`generations_in`].
-    Segment { track: Track, first: u64, count: u8 },
+    Playlist {
+        track: Track,
+        target: usize,
+        is_replay: bool,
+        edition: u64,
+    },
+    Segment {
+        track: Track,
+        name: SegmentName,
+    },
+}
+
+/// Which video a segment has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SegmentName {
+    /// The first piece's number, and then the hash. With no pieces, see [`generations_in`].
+    pub first: u64,
+    /// How many signed pieces it has.
+    pub count: u8,
+}
+
+impl SegmentName {
+    /// That of its first piece, if they are signed.
+    pub fn number(self) -> Option<u64> {
+        (self.count > 0).then_some(self.first / DIGESTS)
+    }
 }
 
 impl fmt::Display for File {
@@ -101,7 +127,7 @@ impl fmt::Display for File {
                 write!(f, "{}{track}-{}", if is_replay { "r" } else { "" }, TARGETS[target])?;
                 if edition == 0 { write!(f, ".m3u8") } else { write!(f, "-{edition}.m3u8") }
             }
-            Self::Segment { track, first, count } => {
+            Self::Segment { track, name: SegmentName { first, count } } => {
                 let is_text = matches!(track.content, Content::Subtitles(_));
                 write!(f, "{track}-{count}-{first}.{}", if is_text { "vtt" } else { "ts" })
             }
@@ -124,7 +150,10 @@ impl FromStr for File {
             }
             [track, count, first, _] => {
                 let (first, count) = (first.parse().ok()?, count.parse().ok()?);
-                Some(Self::Segment { track: Track::parse(track)?, first, count })
+                Some(Self::Segment {
+                    track: Track::parse(track)?,
+                    name: SegmentName { first, count },
+                })
             }
             _ => None,
         };
@@ -138,44 +167,21 @@ pub(super) struct SegmentPath<'a> {
     /// The folder that its own is in, if any.
     pub player: Option<&'a str>,
     pub folder: &'a str,
-    /// The fields of its [`File::Segment`].
-    pub name: (Track, u64, u8),
+    pub track: Track,
+    pub name: SegmentName,
 }
 
 impl<'a> SegmentPath<'a> {
     pub fn parse(path: &'a str) -> Option<Self> {
         let mut parts = path.rsplitn(3, '/');
-        let File::Segment { track, first, count } = parts.next()?.parse().ok()? else {
+        let File::Segment { track, name } = parts.next()?.parse().ok()? else {
             return None;
         };
-        Some(Self { name: (track, first, count), folder: parts.next()?, player: parts.next() })
+        Some(Self { track, name, folder: parts.next()?, player: parts.next() })
     }
 
     pub fn file(self) -> File {
-        let (track, first, count) = self.name;
-        File::Segment { track, first, count }
-    }
-}
-
-/// The `first` and the `count` in the name of the segment of so many pieces.
-pub(super) fn segment_name<'a>(pieces: impl Iterator<Item = &'a Piece> + Clone) -> (u64, u8) {
-    let (first, last) = pieces.clone().next().zip(pieces.clone().last()).expect("it has a piece");
-    let is_rebuilt = pieces.clone().any(|it| it.address == Address::Rebuilt);
-    match (first.address, pieces.count() as u8) {
-        (Address::Listed, count) if !is_rebuilt => (first.number(), count),
-        (Address::Renumbered(number), count) if !is_rebuilt => (number, count),
-        _ => {
-            let Range { start, end } = first.seqs.start..last.seqs.end;
-            let [lead_in, len] =
-                [start - first.keyframe, end - start].map(|it| u64::from(it as u16));
-            (
-                u64::from(start) << 32
-                    | lead_in << 16
-                    | len
-                    | if last.is_cut_short { CUT_SHORT } else { 0 },
-                0,
-            )
-        }
+        File::Segment { track: self.track, name: self.name }
     }
 }
 
@@ -197,39 +203,50 @@ impl Secret {
         Self(blake3::derive_key(context, &key.sign(b"hls")))
     }
 
-    fn tag(&self, purpose: &str, bytes: &[u8]) -> blake3::Hash {
+    fn hash(&self, purpose: &str, numbers: impl IntoIterator<Item = u64>) -> blake3::Hasher {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(purpose.as_bytes()).update(b"\0").update(bytes).finalize()
+        hasher.update(purpose.as_bytes()).update(b"\0");
+        numbers.into_iter().for_each(|it| _ = hasher.update(&it.to_be_bytes()));
+        hasher
     }
 
-    fn folder(&self, purpose: &str, numbers: &[u64]) -> String {
-        let bytes = Vec::from_iter(numbers.iter().flat_map(|it| it.to_be_bytes()));
-        hex::encode(&self.tag(purpose, &bytes).as_bytes()[..10])
+    /// The name of the segment of these `pieces`. Unless they are signed, a term goes with it.
+    pub fn segment_name(&self, pieces: &[&Piece]) -> (SegmentName, Option<Epoch>) {
+        let (first, last) = (pieces[0], pieces[pieces.len() - 1]);
+        let is_linked =
+            |one: &&Piece, next: &&Piece| next.signed.is_some_and(|it| it.previous == one.mark());
+        if let Some(signed) = first.signed.filter(|_| pieces.is_sorted_by(is_linked)) {
+            // The video before it matters only if that has its keyframe.
+            let lead_in = if first.keyframe == first.seqs.start { 0 } else { signed.previous };
+            let facts =
+                pieces.iter().map(|it| it.digest).chain([lead_in, last.is_cut_short.into()]);
+            let hash = self.hash("video", facts);
+            let first = signed.number * DIGESTS + digest(&hash) % DIGESTS;
+            return (SegmentName { first, count: pieces.len() as u8 }, None);
+        }
+        let Range { start, end } = first.seqs.start..last.seqs.end;
+        let [lead_in, len] = [start - first.keyframe, end - start].map(|it| u64::from(it as u16));
+        let cut_short = if last.is_cut_short { CUT_SHORT } else { 0 };
+        let name = SegmentName {
+            first: u64::from(start) << 32 | lead_in << 16 | len | cut_short,
+            count: 0,
+        };
+        (name, Some(last.term))
     }
 
     /// The folder of the segments with these [`Self::folder_numbers`].
     pub fn segment_folder(&self, numbers: [u64; 3]) -> String {
-        self.folder("segments", &numbers)
+        hex::encode(&self.hash("segments", numbers).finalize().as_bytes()[..10])
     }
 
     /// Segments share a folder if they have the same of these. One that names its own generations
     /// shares none, so that no player can ask for other generations. Nor can it make up a language.
-    pub fn folder_numbers(epoch: Epoch, content: Content, (first, count): (u64, u8)) -> [u64; 3] {
+    pub fn folder_numbers(term: Option<Epoch>, track: Track, name: SegmentName) -> [u64; 3] {
         [
-            epoch.nonce,
-            u64::from(content.language()) << 8 | u64::from(epoch.rendition),
-            if count == 0 { !first } else { first / PIECES_PER_FOLDER },
+            term.map_or(0, |it| it.nonce),
+            u64::from(track.content.language()) << 8 | u64::from(track.rendition),
+            name.number().map_or(!name.first, |it| it / PIECES_PER_FOLDER),
         ]
-    }
-
-    /// The folder in which the other origin asks for its copy.
-    pub fn partners_folder(&self) -> String {
-        self.folder("partner", &[])
-    }
-
-    /// For that copy.
-    pub fn seal(&self) -> Seal {
-        Seal(self.tag("seal", &[]).into())
     }
 }
 

@@ -1,67 +1,84 @@
-//! Every piece that either origin is known to have cut. Pieces are facts, so whatever becomes of the
-//! playlists they only accumulate, until they leave the window. See journal 1821.
+//! The pieces of which segments are made, and how one is signed. See journal 4600.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use swarmcast_proto::{Epoch, GenerationId, MAX_RENDITIONS};
+use swarmcast_proto::wire::{HlsCut, HlsStandIns};
+use swarmcast_proto::{Epoch, GenerationId, MAX_RENDITIONS, TimeDelta};
+
+use crate::log::Index;
 
 /// The target durations that a playlist can have, in seconds. A playlist's must never change (RFC 8216,
 /// section 6.2.1), so when keyframes grow rarer, those who join are given another playlist.
 pub(super) const TARGETS: [u64; 5] = [2, 3, 4, 6, 10];
 /// A segment that is this much longer than the target still rounds to it.
 const ROUNDING: Duration = Duration::from_millis(499);
+/// A piece that needs more generations than this, about 150 MB, is of a stream whose keyframes have stopped.
+pub(super) const MOST_GENERATIONS: u32 = 4_096;
 
 /// The longest segment for the target at this place in [`TARGETS`].
 pub(super) fn longest(target: usize) -> Duration {
     Duration::from_secs(TARGETS[target]) + ROUNDING
 }
 
+/// The start of a hash, by which bytes or facts are told apart.
+pub(super) fn digest(hasher: &blake3::Hasher) -> u64 {
+    u64::from_be_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// The same of some `numbers`.
+pub(super) fn digest_of(numbers: impl IntoIterator<Item = u64>) -> u64 {
+    let mut hasher = blake3::Hasher::new();
+    numbers.into_iter().for_each(|it| _ = hasher.update(&it.to_be_bytes()));
+    digest(&hasher)
+}
+
 /// Some generations in a row: from one keyframe to the next, or as much of that as fits the least target.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Piece {
-    pub rendition: u8,
-    /// Its epoch's count and nonce.
-    pub run: (u64, u64),
+    pub epoch: Epoch,
     /// The last keyframe that is no later than its start.
     pub keyframe: u32,
     pub seqs: Range<u32>,
+    /// Of its generations' bytes.
+    pub digest: u64,
     /// Since 1970.
     pub date: Duration,
     pub duration: Duration,
     pub bytes: usize,
     pub frames: usize,
+    /// See [`HlsCut::tracks`].
+    pub tracks: u32,
+    pub captions: u8,
     /// The next piece goes on from the same keyframe.
     pub is_continued: bool,
     /// How many discontinuities come before its first byte.
     pub breaks: u64,
-    /// The number of its segment, for each of the [`TARGETS`]. The first is its own.
+    /// The number of its segment in the playlist that it is in, for each of the [`TARGETS`].
     pub numbers: [u64; TARGETS.len()],
     /// Its timestamps do not go on from those of the generation before it.
-    #[serde(default)]
     pub follows_break: bool,
     /// Its run stopped with it, perhaps within a picture.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_cut_short: bool,
-    #[serde(default)]
-    pub address: Address,
-    /// It fills a gap in the playlists of this other rendition.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stands_in_for: Option<u8>,
+    /// This origin's log lacks some of its video.
+    pub is_lost: bool,
+    /// That of its last generation. Only a piece that was read from the log has it.
+    pub term: Epoch,
+    /// It has none if no cut describes it, so that it was cut from the log's video.
+    pub signed: Option<Signed>,
 }
 
-/// What names a piece in its segment's path. It is the same in every playlist.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Address {
-    /// Its number.
-    #[default]
-    Listed,
-    /// The number under which its run listed it.
-    Renumbered(u64),
-    /// Its generations. It was cut from the log, and never had a number.
-    Rebuilt,
+/// A piece's place in the live playlists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Signed {
+    pub number: u64,
+    /// Stands for it and all before it. Two origins that have cut and numbered the same video alike have the same.
+    pub link: u64,
+    /// See [`HlsCut::previous`].
+    pub previous: u64,
+    pub follows_jump: bool,
+    pub stand_ins: Option<HlsStandIns>,
 }
 
 impl Piece {
@@ -69,8 +86,8 @@ impl Piece {
         self.numbers[0]
     }
 
-    pub fn epoch(&self) -> Epoch {
-        Epoch { count: self.run.0, nonce: self.run.1, rendition: self.rendition }
+    pub fn rendition(&self) -> usize {
+        self.epoch.rendition.into()
     }
 
     pub fn end(&self) -> Duration {
@@ -83,73 +100,142 @@ impl Piece {
 
     /// What tells it from another piece with its number.
     pub fn mark(&self) -> u64 {
-        match self.address {
-            Address::Listed => self.run.1,
-            _ => self.run.1 ^ (u64::from(self.seqs.end) << 8 | u64::from(self.rendition)),
-        }
+        self.signed.map_or(self.digest, |it| it.link)
+    }
+
+    /// The first of those that it is made from, and how many.
+    pub fn generations(&self) -> (GenerationId, u32) {
+        (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe)
     }
 
     /// Whether its generations go on from those of `before`.
     pub fn adjoins(&self, before: &Self) -> bool {
-        self.epoch() == before.epoch() && self.seqs.start == before.seqs.end
+        self.epoch == before.epoch && self.seqs.start == before.seqs.end
     }
 
-    /// Whether it could have been cut from a stream. The file of pieces has no checksums.
-    pub fn is_plausible(&self) -> bool {
-        [self.keyframe, self.seqs.start, self.seqs.end].is_sorted()
-            && usize::from(self.rendition) < MAX_RENDITIONS
-            && self.date.saturating_add(self.duration).as_secs() < 1 << 37
+    /// Fixes its address by the numbers that it has now.
+    pub fn sign(&mut self, previous: u64, follows_jump: bool, stand_ins: Option<HlsStandIns>) {
+        // Dates and sequence numbers are left out, since two origins have their own for the same video.
+        let facts = [previous, self.digest, self.breaks, self.duration.as_micros() as u64];
+        let link =
+            digest_of(facts.into_iter().chain(self.numbers).chain([self.rendition() as u64]));
+        let number = self.number();
+        self.signed = Some(Signed { number, link, previous, follows_jump, stand_ins });
     }
-}
 
-/// Each epoch's, in order, with the numbers that their own run gave them.
-#[derive(Default)]
-pub(super) struct Pieces(BTreeMap<Epoch, VecDeque<Piece>>);
-
-impl Pieces {
-    pub fn insert(&mut self, piece: Piece) {
-        let own = self.0.entry(piece.epoch()).or_default();
-        if let Err(place) = own.binary_search_by_key(&piece.seqs.start, |it| it.seqs.start) {
-            own.insert(place, piece);
+    /// What a manifest of this `epoch` is to say of it.
+    pub fn to_cut(&self, epoch: Epoch) -> HlsCut {
+        let signed = self.signed.expect("it has been numbered");
+        HlsCut {
+            follows_break: self.follows_break,
+            follows_jump: signed.follows_jump,
+            is_continued: self.is_continued,
+            is_cut_short: self.is_cut_short,
+            captions: self.captions,
+            epoch: Some(self.epoch).filter(|&it| it != epoch),
+            first: self.seqs.start,
+            count: self.seqs.len() as u16,
+            lead_in: (self.seqs.start - self.keyframe) as u16,
+            digest: self.digest,
+            previous: signed.previous,
+            stand_ins: signed.stand_ins,
+            numbers: self.numbers.map(|it| it as u32).into(),
+            breaks: self.breaks as u32,
+            date: TimeDelta::micros(self.date.as_micros() as i64),
+            duration: TimeDelta::micros(self.duration.as_micros() as i64),
+            bytes: self.bytes as u32,
+            frames: self.frames as u16,
+            tracks: self.tracks,
         }
     }
 
-    pub fn forget_before(&mut self, date: Duration) {
-        self.0.retain(|_, own| {
-            own.drain(..own.partition_point(|it| it.end() < date));
-            !own.is_empty()
-        });
+    /// The reverse. `None` if no stream could have it.
+    pub fn from_cut(cut: &HlsCut, epoch: Epoch) -> Option<Self> {
+        let mut piece = Self {
+            epoch: cut.epoch.unwrap_or(epoch),
+            keyframe: cut.first.checked_sub(cut.lead_in.into())?,
+            seqs: cut.first..cut.first.checked_add(cut.count.into()).filter(|_| cut.count > 0)?,
+            digest: cut.digest,
+            date: Duration::from_micros(cut.date.as_micros() as u64),
+            duration: Duration::from_micros(cut.duration.as_micros() as u64),
+            bytes: cut.bytes as usize,
+            frames: cut.frames.into(),
+            tracks: cut.tracks,
+            captions: cut.captions,
+            is_continued: cut.is_continued,
+            breaks: cut.breaks.into(),
+            numbers: cut.numbers.first_chunk()?.map(u64::from),
+            follows_break: cut.follows_break,
+            is_cut_short: cut.is_cut_short,
+            ..Self::default()
+        };
+        piece.sign(cut.previous, cut.follows_jump, cut.stand_ins);
+        Some(piece)
     }
+}
 
-    pub fn epochs(&self) -> impl Iterator<Item = Epoch> {
-        self.0.keys().copied()
-    }
+/// Every piece that the log has a cut for, in the order of their generations.
+#[derive(Default)]
+pub(super) struct Pieces {
+    all: Vec<Piece>,
+    by_link: HashMap<u64, usize>,
+}
 
-    pub fn iter(&self) -> impl Iterator<Item = &Piece> {
-        self.0.values().flatten()
+impl Pieces {
+    pub fn of(index: &Index) -> Self {
+        let read = |(epoch, cut)| {
+            let piece = Piece::from_cut(cut, epoch)?;
+            let (first, count) = piece.generations();
+            let last = GenerationId { seq: piece.seqs.end - 1, ..first };
+            let term = index.term_at(last).unwrap_or_default();
+            Some(Piece { is_lost: !index.has(first, count), term, ..piece })
+        };
+        index.cuts().filter_map(read).collect()
     }
 
     /// Those of one epoch that begin at `first` or later.
     pub fn since(&self, first: GenerationId) -> impl Iterator<Item = &Piece> {
-        let own = self.0.get(&first.epoch).into_iter();
-        own.flat_map(move |own| own.range(own.partition_point(|it| it.seqs.start < first.seq)..))
+        let at =
+            self.all.partition_point(|it| (it.epoch, it.seqs.start) < (first.epoch, first.seq));
+        self.all[at..].iter().take_while(move |it| it.epoch == first.epoch)
     }
 
-    /// In each run of a `rendition`, the first and last of so many pieces from a `number`, if they make a segment.
+    /// Each rendition's last. Those of the `run` that is being broadcast come after all others.
+    pub fn newest(&self, run: Option<Epoch>) -> [Option<&Piece>; MAX_RENDITIONS] {
+        std::array::from_fn(|rendition| {
+            let own = self.all.iter().filter(|it| it.rendition() == rendition);
+            own.max_by_key(|it| (Some(it.epoch.run()) == run, it.date))
+        })
+    }
+
+    /// `last`, and then those that it was numbered after, newest first.
+    pub fn chain_from<'a>(&'a self, last: &'a Piece) -> impl Iterator<Item = &'a Piece> {
+        std::iter::successors(Some(last), |it| {
+            Some(&self.all[*self.by_link.get(&it.signed?.previous)?])
+        })
+    }
+
+    /// Each chain of so many pieces that goes on unbroken from this `number`, oldest piece first.
     pub fn segments(
         &self,
         rendition: u8,
         (number, count): (u64, usize),
-    ) -> impl Iterator<Item = [&Piece; 2]> {
-        self.0.iter().filter(move |(it, _)| it.rendition == rendition).filter_map(
-            move |(_, own)| {
-                let place = own.binary_search_by_key(&number, Piece::number).ok()?;
-                let more = count.checked_sub(1)?;
-                let (first, last) = (&own[place], own.get(place + more)?);
-                let is_segment = last.number().checked_sub(number) == Some(more as u64)
-                    && first.numbers.iter().zip(last.numbers).any(|(one, other)| *one == other);
-                is_segment.then_some([first, last])
-            },
-        )
+    ) -> impl Iterator<Item = Vec<&Piece>> {
+        let is_last = move |it: &&Piece| {
+            it.epoch.rendition == rendition && it.number() + 1 == number + count as u64
+        };
+        self.all.iter().filter(is_last).filter_map(move |last| {
+            let mut pieces = Vec::from_iter(self.chain_from(last).take(count));
+            pieces.reverse();
+            (pieces.len() == count && pieces.is_sorted_by(|a, b| b.adjoins(a))).then_some(pieces)
+        })
+    }
+}
+
+impl FromIterator<Piece> for Pieces {
+    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Self {
+        let mut all = Vec::from_iter(pieces);
+        all.sort_by_key(|it| (it.epoch, it.seqs.start));
+        Self { by_link: all.iter().map(Piece::mark).zip(0..).collect(), all }
     }
 }

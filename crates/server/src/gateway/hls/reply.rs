@@ -118,6 +118,11 @@ impl Playlist {
         str::from_utf8(&self.plain).expect("it was made from text")
     }
 
+    /// Whether no more will be added to it.
+    pub fn is_finished(&self) -> bool {
+        self.plain.ends_with(b"#EXT-X-ENDLIST\n")
+    }
+
     pub fn tagged(self, tag: Option<String>) -> Self {
         Self { tag, ..self }
     }

@@ -1,7 +1,5 @@
 //! What is known of a request for anything under `/hls/`.
 
-use std::net::IpAddr;
-
 use hyper::Uri;
 
 use super::admission::{Caller, QUESTION};
@@ -25,8 +23,12 @@ pub(in crate::gateway) struct Request<'a> {
     pub is_in_edge_folder: bool,
     /// The entity tag of the copy that our nginx holds.
     pub cached_tag: Option<&'a str>,
-    /// The edge's own address, if it comes straight from one.
-    pub edge: Option<IpAddr>,
+    /// This origin is the standby of the link.
+    pub is_at_standby: bool,
+    /// Our nginx has asked the other origin in vain.
+    pub is_last_resort: bool,
+    /// It will take an origin that has not answered within a second to have gone, and after a 404 asks again.
+    pub is_hurried: bool,
 }
 
 impl Request<'_> {

@@ -1,4 +1,4 @@
-//! Makes each segment when it is first asked for, from the generations in memory or in the log.
+//! Makes each segment from the log, when it is first asked for.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -8,45 +8,53 @@ use std::time::Duration;
 use hyper::body::Bytes;
 use parking_lot::Mutex;
 use swarmcast_media::hls::{Selection, Silence, Source};
-use swarmcast_proto::{Epoch, Generation, GenerationId, Instant, MAX_RENDITIONS, TimeDelta};
-use tokio::sync::{OnceCell, watch};
+use swarmcast_proto::{Epoch, Generation, GenerationId};
+use tokio::sync::OnceCell;
 
 use super::super::slow_work::{READERS, apart, once};
-use super::index::KEPT;
+use super::index::{KEPT, MOST_LEAD};
 use super::languages::{Labelled, Languages};
-use super::names::{Content, Label};
-use crate::clock;
+use super::listing::Listing;
+use super::names::{self, Content, Label, Secret, SegmentPath, Track, is_same};
+use super::pieces::{Piece, digest};
+use super::state::State;
 use crate::log::Archive;
 use crate::rewind::{Refusal, Rewind};
 
-/// For a stream whose keyframes have stopped coming: about 150 MB.
-const MOST_GENERATIONS: usize = 4_096;
 /// Segments that are kept once made, for players that come to the origin itself.
 const MOST_MADE: usize = 24;
-/// Players have fetched a generation by the time that it is this old.
-const FETCHED: TimeDelta = TimeDelta::secs(10);
-/// A copy begins at least this far back.
-const FIRST_COPIED: TimeDelta = TimeDelta::secs(2);
 
 /// All that a segment is made from.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Recipe {
-    pub epoch: Epoch,
-    pub keyframe: u32,
-    pub seqs: Range<u32>,
-    pub is_cut_short: bool,
-    pub tracks: Tracks,
+    epoch: Epoch,
+    keyframe: u32,
+    seqs: Range<u32>,
+    is_cut_short: bool,
+    tracks: Tracks,
+    proof: Proof,
+    /// It is among the newest of a live playlist.
+    pub is_recent: bool,
+}
+
+/// What shows generations to be those that an address stands for, whichever term has won since it was given.
+#[derive(Clone, PartialEq, Eq)]
+enum Proof {
+    /// Each piece's count of generations, and its digest.
+    Digests(Vec<(usize, u64)>),
+    /// That of the last generation.
+    Term(Epoch),
 }
 
 /// What a segment has of its generations.
 #[derive(Clone, PartialEq, Eq)]
-pub(super) enum Tracks {
+enum Tracks {
     Media(Selection, Silence),
     Subtitles(Label),
 }
 
 impl Tracks {
-    pub fn of(content: Content, silence: Silence, languages: &Languages) -> Self {
+    fn of(Track { content, silence, .. }: Track, languages: &Languages) -> Self {
         match content {
             Content::Muxed => Self::Media(Selection::All, silence),
             Content::Picture => Self::Media(Selection::Picture, silence),
@@ -57,6 +65,70 @@ impl Tracks {
 }
 
 impl Recipe {
+    /// That of the segment with this `name` in this `folder`, if a playlist can have given them.
+    pub fn find(
+        state: &State,
+        listing: &Listing,
+        languages: &Languages,
+        SegmentPath { folder, track, name, .. }: SegmentPath<'_>,
+    ) -> Option<Self> {
+        let is_in_folder = |term| {
+            is_same(folder, &state.secret.segment_folder(Secret::folder_numbers(term, track, name)))
+        };
+        let (tracks, live) =
+            (Tracks::of(track, languages), &listing.index.timelines[usize::from(track.rendition)]);
+        let is_recent = |piece: &Piece| piece.end() + KEPT >= live.end();
+        let Some(number) = name.number() else {
+            let (keyframe, seqs) = names::generations_in(name.first)?;
+            let (index, seq) = (state.archive().index(), seqs.end.checked_sub(1)?);
+            let epochs = index.epochs().filter(|it| it.rendition == track.rendition);
+            let (epoch, term) = epochs
+                .filter_map(|epoch| Some((epoch, index.term_at(GenerationId { epoch, seq })?)))
+                .find(|&(_, term)| is_in_folder(Some(term)))?;
+            let is_recent =
+                live.pieces.back().is_some_and(|it| it.epoch == epoch && it.seqs.end == seqs.end);
+            let is_cut_short = name.first & names::CUT_SHORT != 0;
+            return Some(Self {
+                epoch,
+                keyframe,
+                seqs,
+                is_cut_short,
+                tracks,
+                proof: Proof::Term(term),
+                is_recent,
+            });
+        };
+        is_in_folder(None).then_some(())?;
+        let mut segments = listing.pieces.segments(track.rendition, (number, name.count.into()));
+        let pieces = segments.find(|it| state.secret.segment_name(it) == (name, None))?;
+        let (first, last) = (pieces.first()?, pieces.last()?);
+        Some(Self {
+            epoch: first.epoch,
+            keyframe: first.keyframe,
+            seqs: first.seqs.start..last.seqs.end,
+            is_cut_short: last.is_cut_short,
+            tracks,
+            proof: Proof::Digests(pieces.iter().map(|it| (it.seqs.len(), it.digest)).collect()),
+            is_recent: is_recent(last)
+                || (state.window() < 2 * KEPT && live.place_of(number).is_some()),
+        })
+    }
+
+    /// Whether `path` may be of a live segment that the log is about to have.
+    pub fn is_coming(state: &State, listing: &Listing, path: SegmentPath<'_>) -> bool {
+        let SegmentPath { folder, track, name, .. } = path;
+        let newest = listing.index.timelines[usize::from(track.rendition)].pieces.back();
+        let lead = name
+            .number()
+            .zip(newest)
+            .and_then(|(first, it)| (first + u64::from(name.count)).checked_sub(it.number() + 1));
+        lead.is_some_and(|it| (1..=MOST_LEAD).contains(&it))
+            && is_same(
+                folder,
+                &state.secret.segment_folder(Secret::folder_numbers(None, track, name)),
+            )
+    }
+
     /// What it counts for of its generations. The tracks that one player takes add up to about one.
     pub fn share(&self) -> f64 {
         match self.tracks {
@@ -68,14 +140,12 @@ impl Recipe {
     }
 
     /// It waits its turn among all old video, so that live viewers lose nothing by it.
-    async fn make_from_log(self, rewind: &Rewind) -> Result<Bytes, Refusal> {
+    pub async fn make_in_turn(self, rewind: &Rewind) -> Result<Bytes, Refusal> {
         let archive = rewind.archive();
         once(|| archive.is_loaded()).await?;
-        tokio::time::sleep(Duration::from_secs_f64(
-            rewind.pace_segment(self.generations(), self.share())?.as_secs_f64(),
-        ))
-        .await;
-        let make = move || self.read_and_make(&archive).ok_or(Refusal::NotHere);
+        let wait = rewind.pace_segment(self.generations(), self.share())?;
+        tokio::time::sleep(Duration::from_secs_f64(wait.as_secs_f64())).await;
+        let make = move || self.make(&archive).ok_or(Refusal::NotHere);
         apart(&READERS, make).await.inspect(|it| rewind.note_sent(it.len() as u64))
     }
 
@@ -84,16 +154,13 @@ impl Recipe {
         (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe)
     }
 
-    fn read_and_make(&self, archive: &Archive) -> Option<Bytes> {
+    fn make(&self, archive: &Archive) -> Option<Bytes> {
         let (first, count) = self.generations();
-        self.make(&archive.read(first, count).ok()?)
-    }
-
-    fn make(&self, generations: &[Generation]) -> Option<Bytes> {
-        let (lead_in, body) =
-            generations.split_at_checked((self.seqs.start - self.keyframe) as usize)?;
+        let generations = archive.read(first, count).ok()?;
+        let (lead_in, body) = generations.split_at((self.seqs.start - self.keyframe) as usize);
         let joined =
             |some: &[Generation]| Vec::from_iter(some.iter().map(Generation::bytes)).concat();
+        self.proof.holds_for(body).then_some(())?;
         let mut source = Source { lead_in: joined(lead_in), body: joined(body) };
         if self.is_cut_short {
             source.drop_unfinished();
@@ -109,102 +176,41 @@ impl Recipe {
     }
 }
 
-#[derive(Default)]
-pub(super) struct Segments {
-    /// Each rendition's, from a keyframe on, and when each came.
-    recent: Mutex<[VecDeque<(Instant, Generation)>; MAX_RENDITIONS]>,
-    made: Mutex<VecDeque<(Recipe, Arc<OnceCell<Bytes>>)>>,
-    /// It changes with each new generation.
-    pub pushes: watch::Sender<()>,
+impl Proof {
+    fn holds_for(&self, generations: &[Generation]) -> bool {
+        let mut rest = generations.iter();
+        match self {
+            Self::Term(term) => rest.next_back().is_some_and(|it| it.manifest().term() == *term),
+            Self::Digests(pieces) => pieces.iter().all(|&(count, signed)| {
+                let mut hasher = blake3::Hasher::new();
+                rest.by_ref().take(count).for_each(|it| _ = hasher.update(it.bytes()));
+                digest(&hasher) == signed
+            }),
+        }
+    }
 }
 
+/// The live segments that were last asked for.
+#[derive(Default)]
+pub(super) struct Segments(Mutex<VecDeque<(Recipe, Arc<OnceCell<Bytes>>)>>);
+
 impl Segments {
-    pub fn push(&self, generation: &Generation) {
-        let recent = &mut self.recent.lock()[usize::from(generation.id().epoch.rendition)];
-        if generation.manifest().keyframe {
-            let since = clock::now() - TimeDelta::secs(KEPT.as_secs() as i64);
-            let old = recent.partition_point(|&(came, _)| came < since);
-            let last_old_keyframe = recent.range(..old).rposition(|(_, it)| it.manifest().keyframe);
-            recent.drain(..last_old_keyframe.unwrap_or(0));
-        }
-        if recent.len() == MOST_GENERATIONS {
-            recent.pop_front();
-        }
-        recent.push_back((clock::now(), generation.clone()));
-        self.pushes.send_replace(());
-    }
-
-    /// Each rendition's last generation.
-    pub fn newest(&self) -> [Option<GenerationId>; MAX_RENDITIONS] {
-        self.recent.lock().each_ref().map(|it| Some(it.back()?.1.id()))
-    }
-
-    /// Those in a row from `first`.
-    pub fn since(&self, first: GenerationId) -> Vec<Generation> {
-        self.in_a_row(first.epoch, first.seq..u32::MAX)
-    }
-
-    /// What a copy of a `rendition` lacks, if `is_last` picks out the last generation that it has.
-    /// One that is far behind begins again at a recent keyframe.
-    pub fn lacked(
-        &self,
-        rendition: usize,
-        is_last: impl Fn(GenerationId) -> bool,
-    ) -> Vec<Generation> {
-        let (recent, now) = (&self.recent.lock()[rendition], clock::now());
-        let older_than = |age| recent.partition_point(|&(came, _)| came < now - age);
-        let next = recent.iter().rposition(|(_, it)| is_last(it.id())).map(|it| it + 1);
-        let keyframe =
-            || recent.range(..older_than(FIRST_COPIED)).rposition(|(_, it)| it.manifest().keyframe);
-        let first = next.filter(|&it| it >= older_than(FETCHED)).or_else(keyframe).unwrap_or(0);
-        recent.range(first..).map(|(_, it)| it.clone()).collect()
-    }
-
     /// Frees all, once nothing is being broadcast.
     pub fn clear(&self) {
-        *self.recent.lock() = Default::default();
-        self.made.lock().clear();
+        self.0.lock().clear();
     }
 
-    pub fn in_memory(&self, epoch: Epoch, seqs: Range<u32>) -> Option<Vec<Generation>> {
-        Some(self.in_a_row(epoch, seqs.clone()))
-            .filter(|it| !it.is_empty() && it.len() == seqs.len())
-    }
-
-    /// As many of the first of `seqs` as are here.
-    fn in_a_row(&self, epoch: Epoch, seqs: Range<u32>) -> Vec<Generation> {
-        let recent = &self.recent.lock()[usize::from(epoch.rendition)];
-        let first =
-            recent.iter().rposition(|(_, it)| it.id() == GenerationId { epoch, seq: seqs.start });
-        let mut held = recent.range(first.unwrap_or(recent.len())..).map(|(_, it)| it.clone());
-        seqs.map_while(|seq| held.next().filter(|it| it.id() == GenerationId { epoch, seq }))
-            .collect()
-    }
-
-    pub fn is_live(&self, recipe: &Recipe) -> bool {
-        self.in_memory(recipe.epoch, recipe.keyframe..recipe.seqs.end).is_some()
-    }
-
-    /// The segment, and whether it is live.
-    pub async fn get(
-        &self,
-        recipe: Recipe,
-        rewind: Option<&Rewind>,
-    ) -> Result<(Bytes, bool), Refusal> {
-        let Some(generations) = self.in_memory(recipe.epoch, recipe.keyframe..recipe.seqs.end)
-        else {
-            return Ok((recipe.make_from_log(rewind.ok_or(Refusal::NotHere)?).await?, false));
-        };
+    pub async fn get(&self, recipe: Recipe, archive: Archive) -> Result<Bytes, Refusal> {
         let cell = self.cell_for(&recipe);
         let make = async || {
-            let made = tokio::task::spawn_blocking(move || recipe.make(&generations));
+            let made = tokio::task::spawn_blocking(move || recipe.make(&archive));
             made.await.ok().flatten().ok_or(Refusal::NotHere)
         };
-        Ok((cell.get_or_try_init(make).await?.clone(), true))
+        cell.get_or_try_init(make).await.cloned()
     }
 
     fn cell_for(&self, recipe: &Recipe) -> Arc<OnceCell<Bytes>> {
-        let mut made = self.made.lock();
+        let mut made = self.0.lock();
         let known = made.iter().position(|(its, _)| its == recipe).and_then(|it| made.remove(it));
         made.truncate(MOST_MADE - 1);
         made.push_front(known.unwrap_or_else(|| (recipe.clone(), Arc::default())));

@@ -1,60 +1,83 @@
 //! What one stream's HLS is made from, which the origin's loop and the gateway's threads share.
 
+use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
-use tokio::sync::watch;
+use swarmcast_proto::{Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
 
-use super::edges::Edges;
-use super::handover::Handover;
-use super::index::{Index, Piece};
 use super::names::Secret;
-use super::segments::Segments;
+use super::standing::Standing;
 use crate::clock;
+use crate::log::{Archive, PastWatch};
 use crate::rewind::Rewind;
 
 /// A rendition is taken to be wanted for this long after a segment of it was fetched.
 const DEMAND_MEMORY: TimeDelta = TimeDelta::secs(15);
 /// Players stay this many target durations behind.
 const RETURN_TARGETS: i64 = 3;
+/// The log is indexed at least this far back, so that a playlist keeps its last segments through a break.
+const LEAST_INDEXED: TimeDelta = TimeDelta::secs(3_600);
 
-#[derive(Default)]
 pub(super) struct State {
-    pub stream: Option<StreamKey>,
     pub secret: Secret,
-    pub index: watch::Sender<Index>,
-    /// Lock it after the index.
-    pub handover: Mutex<Handover>,
-    pub segments: Segments,
-    pub edges: Mutex<Edges>,
+    pub is_paid: bool,
+    pub folder: PathBuf,
+    own_archive: Archive,
+    rewinds_archive: OnceLock<Archive>,
+    pub standing: Mutex<Standing>,
     pub demand: Mutex<[Demand; MAX_RENDITIONS]>,
-    /// The cap has room kept for the other origin's copy.
-    pub is_copy_promised: AtomicBool,
     /// A playlist has been asked for since the origin was last told so.
     pub is_asked: AtomicBool,
     pub rewind: OnceLock<Rewind>,
-    /// A newcomer has wanted an index that was in doubt.
-    pub is_settling: OnceLock<()>,
 }
 
 impl State {
-    /// Whether a piece's video is here, as far as is known.
-    pub fn holds(&self, piece: &Piece) -> bool {
-        let (epoch, seqs) = (piece.epoch(), piece.keyframe..piece.seqs.end);
-        let is_in_log = self.rewind.get().map(Rewind::archive).is_some_and(|it| {
-            let has = |seq| it.index().entries(GenerationId { epoch, seq }, 1).is_some();
-            !it.is_loaded() || (has(seqs.start) && has(seqs.end.saturating_sub(1)))
-        });
-        is_in_log || self.segments.in_memory(epoch, seqs).is_some()
+    pub fn new(
+        stream: StreamKey,
+        secret: Secret,
+        is_paid: bool,
+        folder: PathBuf,
+        copy: PastWatch,
+    ) -> Self {
+        Self {
+            secret,
+            is_paid,
+            own_archive: Archive::open(&folder, stream, LEAST_INDEXED, copy),
+            folder,
+            rewinds_archive: OnceLock::new(),
+            standing: Mutex::default(),
+            demand: Mutex::default(),
+            is_asked: false.into(),
+            rewind: OnceLock::new(),
+        }
+    }
+
+    pub fn set_rewind(&self, rewind: Rewind) {
+        if rewind.archive().window() >= LEAST_INDEXED {
+            let _ = self.rewinds_archive.set(rewind.archive());
+        }
+        let _ = self.rewind.set(rewind);
+    }
+
+    /// Has the cuts, and the video of the live playlists.
+    pub fn archive(&self) -> &Archive {
+        self.rewinds_archive.get().unwrap_or(&self.own_archive)
+    }
+
+    /// How far back players may go.
+    pub fn window(&self) -> Duration {
+        Duration::from_secs_f64(
+            self.rewind.get().map_or(0.0, |it| it.archive().window().as_secs_f64()),
+        )
     }
 }
 
-/// When a rendition's segments were last fetched.
+/// When a rendition's segments were last fetched, and its playlists.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Demand {
-    by_anyone: Option<Instant>,
     /// Only its picture counts.
     by_edge: Option<Instant>,
     /// By then, whoever has had an unfinished playlist has come back for the next, and for its segments.
@@ -62,11 +85,8 @@ pub(super) struct Demand {
 }
 
 impl Demand {
-    pub fn note(&mut self, fills_edge: bool) {
-        self.by_anyone = Some(clock::now());
-        if fills_edge {
-            self.by_edge = self.by_anyone;
-        }
+    pub fn note_fill(&mut self) {
+        self.by_edge = Some(clock::now());
     }
 
     /// A player has had an unfinished playlist whose target is so many `seconds`.
@@ -77,10 +97,6 @@ impl Demand {
 
     pub fn is_awaited(self, now: Instant) -> bool {
         Some(now) < self.returns_by
-    }
-
-    pub fn is_watched(self) -> bool {
-        self.by_anyone.is_some_and(|at| clock::now() - at < DEMAND_MEMORY)
     }
 
     pub fn fills_edge(self) -> bool {

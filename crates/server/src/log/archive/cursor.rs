@@ -43,10 +43,6 @@ impl Cursor {
         }
     }
 
-    pub fn segment(&self) -> u64 {
-        self.next.map_or(0, |(segment, _)| segment)
-    }
-
     /// Brings `index` up to date with all that is durable in `folder`.
     pub fn advance(
         &mut self,
@@ -104,6 +100,7 @@ impl Cursor {
                     let entry = Entry::new(&manifest, (self.source, segment, offset), len);
                     index.add(&manifest, entry, stream);
                 }
+                index.settle();
                 index.keep_within(window);
             }
         }

@@ -10,6 +10,7 @@ use crate::log::space::Capacity;
 pub(super) fn folder_of(data: &Path, source: Source) -> Folder {
     Folder::new(&match source {
         Source::Log => segments_in(data),
+        Source::Backfill => data.join("backfill"),
         Source::Copies => data.join("rewind"),
     })
 }

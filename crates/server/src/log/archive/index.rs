@@ -1,10 +1,16 @@
 //! Where each generation of the window lies on the disk, and when it was broadcast.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use swarmcast_proto::{Epoch, GenerationId, MAX_RENDITIONS, Manifest, Rate, StreamKey, TimeDelta};
+use swarmcast_proto::wire::HlsCut;
+use swarmcast_proto::wire::hls_fields::HLS_CUT;
+use swarmcast_proto::{
+    Epoch, GenerationId, Heights, Lineage, MAX_RENDITIONS, Manifest, Rate, StreamKey, TimeDelta,
+};
 
+use super::records::{Records, is_in};
 use super::runs::{Runs, Tracks, tracks_of};
 use super::storyline::Storyline;
 pub use super::track::{Entry, Source};
@@ -14,6 +20,12 @@ use super::track::{Group, Track};
 pub struct Index {
     /// By run, and then by rendition.
     tracks: Tracks,
+    records: BTreeMap<Epoch, Records>,
+    lineage: Lineage,
+    /// The epochs whose tracks must be made again.
+    unsettled: BTreeSet<Epoch>,
+    /// It rises with every change, but for a live generation that signs no cut and no end.
+    revision: u64,
     /// The last run that ended the broadcast before it had any video.
     empty_end: Option<Epoch>,
     /// The broadcast is over, whether or not any run has signed that.
@@ -33,58 +45,127 @@ fn key_of(epoch: Epoch) -> (Epoch, u8) {
 }
 
 impl Index {
+    /// Takes an unverified `manifest`. [`Self::settle`] must follow.
     pub(super) fn add(&mut self, manifest: &Manifest, entry: Entry, stream: &StreamKey) {
+        let is_expected =
+            self.records.get(&manifest.id.epoch).is_some_and(|it| it.expects(manifest));
+        if is_expected || manifest.is_signed_by(stream) {
+            self.insert(manifest, entry);
+        }
+    }
+
+    /// The same for one that has been verified.
+    pub(super) fn insert(&mut self, manifest: &Manifest, entry: Entry) {
+        let epoch = manifest.id.epoch;
         self.derived = Derived::default();
-        let key @ (run, _) = key_of(manifest.id.epoch);
-        if let Some(track) = self.tracks.get_mut(&key) {
-            let is_new = track.position(entry.seq) == track.entries.len();
-            if is_new && (track.expects(manifest) || manifest.is_signed_by(stream)) {
-                track.push(manifest, entry);
+        let is_news = manifest.last || manifest.extensions.has(HLS_CUT);
+        self.revision += u64::from(is_news || entry.source != Source::Log);
+        if manifest.last && entry.seq == 0 {
+            self.empty_end = self.empty_end.max(Some(epoch.run()));
+            return;
+        }
+        self.lineage.add(manifest);
+        let records = self.records.entry(epoch).or_default();
+        records.note(manifest, entry);
+        let goes_on = |last: &Entry| last.term == entry.term && last.seq < entry.seq;
+        match self.tracks.get_mut(&key_of(epoch)) {
+            Some(track)
+                if track.entries.back().is_some_and(goes_on) && self.lineage.contains(manifest) =>
+            {
+                track.entries.push_back(entry);
             }
-        } else if manifest.keyframe && manifest.is_signed_by(stream) {
-            self.tracks.extend(Track::begin(manifest, entry).map(|track| (key, track)));
-        } else if manifest.last && entry.seq == 0 && manifest.is_signed_by(stream) {
-            self.empty_end = self.empty_end.max(Some(run));
+            _ => {
+                records.aside.push(entry);
+                self.unsettled.insert(epoch);
+            }
+        }
+    }
+
+    /// Places whatever did not simply go on from the end of a track.
+    pub(super) fn settle(&mut self) {
+        for epoch in std::mem::take(&mut self.unsettled) {
+            let (key, chain) = (key_of(epoch), self.lineage.chain_of(epoch));
+            let track =
+                self.records.entry(epoch).or_default().settle(self.tracks.remove(&key), &chain);
+            self.tracks.extend(track.map(|it| (key, it)));
+            (self.revision, self.derived) = (self.revision + 1, Derived::default());
         }
     }
 
     pub(super) fn end(&mut self) {
+        self.revision += u64::from(!self.is_ended);
         (self.is_ended, self.derived) = (true, Derived::default());
     }
 
     /// Forgets all that can be read from the disk again.
     pub(super) fn unload(&mut self) {
-        *self = Self { is_ended: self.is_ended, ..Self::default() };
+        *self = Self { is_ended: self.is_ended, revision: self.revision + 1, ..Self::default() };
     }
 
     pub(super) fn retain(&mut self, keeps: impl Fn(&Entry) -> bool) {
         self.tracks.values_mut().for_each(|track| track.entries.retain(&keeps));
-        self.forget_before(|_| None);
+        for (&epoch, records) in &mut self.records {
+            records.aside.retain(&keeps);
+            records.cuts.retain(|_, (entry, _)| keeps(entry));
+            self.unsettled.insert(epoch);
+        }
+        self.settle();
     }
 
+    /// The record of `id` cannot be read. A second copy takes its place, if there is one.
     pub(super) fn forget(&mut self, id: GenerationId) {
         if let Some(track) = self.tracks.get_mut(&key_of(id.epoch)) {
             track.entries.retain(|it| it.seq != id.seq);
+            self.unsettled.insert(id.epoch);
         }
-        self.forget_before(|_| None);
+        self.settle();
     }
 
+    /// Makes each track begin with a keyframe that is within `window` of the newest video.
     pub(super) fn keep_within(&mut self, window: TimeDelta) {
         let runs = self.runs().clone();
-        if let Some(newest) = runs.newest() {
-            self.forget_before(|run| Some(newest.end() - window - runs.get(run)?.zero));
-        }
-    }
-
-    /// Makes each track begin with a keyframe, no earlier than the `time` for its run, if there is one.
-    fn forget_before(&mut self, time: impl Fn(Epoch) -> Option<TimeDelta>) {
+        let Some(newest) = runs.newest() else { return };
         self.derived = Derived::default();
-        self.tracks.retain(|&(run, _), Track { entries, .. }| {
-            let since = time(run);
-            let first = entries.iter().position(|it| it.is_keyframe && Some(it.time) >= since);
+        self.tracks.retain(|&(run, rendition), Track { entries, .. }| {
+            let since = runs.get(run).map(|it| newest.end() - window - it.zero);
+            let is_kept = |it: &Entry| Some(it.time) >= since;
+            let first = entries.iter().position(|it| it.is_keyframe && is_kept(it));
             entries.drain(..first.unwrap_or(entries.len()));
+            if let Some(Records { aside, cuts, .. }) =
+                self.records.get_mut(&Epoch { rendition, ..run })
+            {
+                aside.retain(is_kept);
+                while let Some(oldest) = cuts.first_entry().filter(|it| !is_kept(&it.get().0)) {
+                    oldest.remove();
+                }
+            }
             !entries.is_empty()
         });
+    }
+
+    /// It rises whenever playlists may have changed.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    /// Every cut that is not of a losing term, with the epoch that signed it, in the order of those.
+    pub fn cuts(&self) -> impl Iterator<Item = (Epoch, &HlsCut)> {
+        self.records.iter().flat_map(|(&epoch, records)| {
+            let chain = self.lineage.chain_of(epoch);
+            let won = records.cuts.values().filter(move |(entry, _)| is_in(&chain, entry));
+            won.map(move |(_, cut)| (epoch, cut))
+        })
+    }
+
+    /// The term of the generation that the broadcast has at `id`.
+    pub fn term_at(&self, id: GenerationId) -> Option<Epoch> {
+        let chain = self.lineage.chain_of(id.epoch);
+        chain.into_iter().find(|it| it.seqs.contains(&id.seq)).map(|it| it.term)
+    }
+
+    /// Whether `epoch` has signed its end.
+    pub fn has_end_of(&self, epoch: Epoch) -> bool {
+        self.tracks.get(&key_of(epoch)).is_some_and(Track::is_ended)
     }
 
     /// Every run's renditions, oldest run first.
@@ -130,31 +211,24 @@ impl Index {
 
     /// The newest run's renditions, with their rates and heights.
     pub fn renditions(&self) -> impl Iterator<Item = (u8, Rate, u16)> {
-        self.newest_tracks().map(|(epoch, track)| (epoch.rendition, track.rate, track.height))
+        self.newest_tracks().filter_map(|(epoch, _)| {
+            let keyframe = self.records.get(&epoch)?.last_keyframe.as_ref()?;
+            let height = Heights::of(keyframe).0[usize::from(epoch.rendition)];
+            Some((epoch.rendition, keyframe.contract().unwrap_or(keyframe.bitrate), height))
+        })
+    }
+
+    /// Whether it has so many generations in a row.
+    pub fn has(&self, first: GenerationId, count: u32) -> bool {
+        self.tracks.get(&key_of(first.epoch)).is_some_and(|track| {
+            let last = (track.position(first.seq) + count as usize).checked_sub(1);
+            last.and_then(|it| track.entries.get(it)?.seq.checked_sub(first.seq))
+                == count.checked_sub(1)
+        })
     }
 
     pub fn last_of(&self, epoch: Epoch) -> Option<GenerationId> {
         Some(GenerationId { epoch, seq: self.tracks.get(&key_of(epoch))?.entries.back()?.seq })
-    }
-
-    /// The number and the length of each record of an epoch from `first`, but for those dated before `since`.
-    pub fn lengths_from(
-        &self,
-        first: GenerationId,
-        since: TimeDelta,
-    ) -> impl Iterator<Item = (u32, u32)> {
-        self.tracks.get(&key_of(first.epoch)).into_iter().flat_map(move |track| {
-            let dated = track.entries.partition_point(|it| track.clock_zero + it.time < since);
-            track.entries.range(track.position(first.seq).max(dated)..).map(|it| (it.seq, it.len))
-        })
-    }
-
-    /// The oldest segment of copies that is in use. In an epoch, copies can only follow the log's own records.
-    pub(super) fn oldest_copy(&self) -> Option<u64> {
-        let first_in = |Track { entries, .. }: &Track| {
-            Some(entries.get(entries.partition_point(|it| it.source == Source::Log))?.segment)
-        };
-        self.tracks.values().filter_map(first_in).min()
     }
 
     /// The group of the last keyframe by `id` in its epoch, or else the first. It may yet grow.

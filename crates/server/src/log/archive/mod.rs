@@ -1,13 +1,13 @@
-//! The last hours of the log, indexed by time, for those who rewind. See journal 1440.
+//! The last hours of the log, indexed by time, for HLS and for those who rewind. See journal 1440.
 //!
 //! It knows the log only by its files, and so shares no lock and no thread with live video.
 
 mod contents;
-mod copies;
 mod cursor;
 mod folders;
 mod index;
 mod logs;
+mod records;
 mod runs;
 mod storyline;
 #[cfg(test)]
@@ -19,15 +19,14 @@ mod track;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use swarmcast_proto::{Generation, GenerationId, Manifest, StreamKey, TimeDelta};
 
-pub(crate) use self::copies::Copies;
 use self::cursor::Cursor;
 pub(super) use self::folders::copies_in;
 use self::folders::{folder_of, has_spare_room};
@@ -37,6 +36,7 @@ pub use self::logs::Logs;
 pub(crate) use self::storyline::SAME_KEYFRAME;
 pub use self::track::Group;
 use super::frame::{Piece, pieces};
+use super::{Past, PastWatch};
 use crate::on_demand::OnDemand;
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,27 +52,33 @@ struct Shared {
     index: RwLock<Index>,
     is_loaded: AtomicBool,
     begins_s: AtomicU32,
-    /// The index has been through the copies before this segment.
-    copies_read: AtomicU64,
+    /// What the copy from the other origin says.
+    copy: PastWatch,
+    /// What it said before the index last went through the files.
+    past: Mutex<Past>,
     follower: OnDemand,
 }
 
 impl Archive {
     /// For the data folder `data`, as far as `window` before its newest video. It reads nothing
     /// until it is first asked.
-    pub fn open(data: &Path, stream: StreamKey, window: TimeDelta) -> Self {
-        let (data, (index, is_loaded, begins_s, copies_read, follower)) =
-            (data.into(), Default::default());
+    pub fn open(data: &Path, stream: StreamKey, window: TimeDelta, copy: PastWatch) -> Self {
         Self(Arc::new(Shared {
-            data,
+            data: data.into(),
             stream,
             window,
-            index,
-            is_loaded,
-            begins_s,
-            copies_read,
-            follower,
+            index: RwLock::default(),
+            is_loaded: false.into(),
+            begins_s: 0.into(),
+            copy,
+            past: Past::Behind.into(),
+            follower: OnDemand::default(),
         }))
+    }
+
+    /// Whether it has all that the other origin has. Until it is loaded, it is behind.
+    pub fn past(&self) -> Past {
+        if self.is_loaded() { *self.0.past.lock() } else { Past::Behind }
     }
 
     /// How far back it may reach.
@@ -136,7 +142,8 @@ impl Archive {
             };
             // Another segment may have been given the same number since it was indexed.
             let id = GenerationId { seq: entry.seq, ..first };
-            let is_wanted = |record| Manifest::of_record(record).is_some_and(|it| it.id == id);
+            let is_its = |it: Manifest| it.id == id && it.term().check() == entry.term;
+            let is_wanted = |record| Manifest::of_record(record).is_some_and(is_its);
             let parsed = match is_read.map(|()| pieces(&framed).next()) {
                 Ok(Some(Piece::Record(record))) if is_wanted(record) => parse(record),
                 _ => None,
@@ -161,20 +168,21 @@ impl Archive {
 }
 
 fn follow(shared: &Weak<Shared>) {
-    let mut cursors = [Source::Log, Source::Copies].map(Cursor::new);
+    let mut cursors = [Source::Log, Source::Backfill, Source::Copies].map(Cursor::new);
     while let Some(shared) = shared.upgrade() {
         if !shared.follower.is_wanted() {
             shared.is_loaded.store(false, SeqCst);
             shared.index.write().unload();
             return shared.follower.note_end();
         }
+        let past = shared.copy.get();
         for cursor in &mut cursors {
             let folder = folder_of(&shared.data, cursor.source);
             cursor.advance(&folder, (&shared.stream, shared.window), &shared.index);
         }
         let begins = shared.index.read().span().map_or(0, |it| it.start.as_millis() / 1_000);
         shared.begins_s.store(begins.try_into().unwrap_or(0), SeqCst);
-        shared.copies_read.store(cursors[1].segment(), SeqCst);
+        *shared.past.lock() = past;
         shared.is_loaded.store(true, SeqCst);
         drop(shared);
         thread::sleep(FOLLOW_INTERVAL);

@@ -61,6 +61,7 @@ impl Held {
             let replaced = runs[..nth].iter().rfind(|it| it.is_standby != run.is_standby);
             (0..2).for_each(|rendition| held.record(run, rendition, replaced));
         }
+        held.index.settle();
         held
     }
 

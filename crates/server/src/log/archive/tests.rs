@@ -1,9 +1,15 @@
 use std::fs;
 use std::path::Path;
 
+use swarmcast_proto::Epoch;
+use swarmcast_proto::wire::Term;
+use swarmcast_proto::wire::term_fields::TERM;
+
 use super::*;
 use crate::log::disk::{Disk, Folder};
+use crate::log::ends::EndsFile;
 use crate::log::frame::frame;
+use crate::log::segments::Segments;
 use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, trim};
 use crate::samples::{generations, key};
 
@@ -30,7 +36,7 @@ fn await_groups(archive: &Archive, expected: &[(u32, u32)]) {
 fn it_follows_a_growing_log_and_reads_back_what_was_signed() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("K..K.K...K"));
     record(data.path(), &made[..4]);
-    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
     await_groups(&archive, &[(0, 3)]);
     record(data.path(), &made[4..]);
     await_groups(&archive, &[(0, 3), (3, 2), (5, 4)]);
@@ -43,7 +49,7 @@ fn it_follows_a_growing_log_and_reads_back_what_was_signed() {
 fn what_is_written_but_not_synced_is_not_offered() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
     record(data.path(), &made[..2]);
-    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
     await_groups(&archive, &[(0, 1)]);
     append_unnoted(data.path(), &made[2..]);
     thread::sleep(5 * FOLLOW_INTERVAL);
@@ -63,14 +69,18 @@ fn all_that_outlasted_a_power_cut_is_offered_though_the_note_of_its_end_did_not(
     let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
     record(data.path(), &made[..2]);
     append_unnoted(data.path(), &made[2..]);
-    await_groups(&Archive::open(data.path(), key().stream(), HOUR), &[(0, 1), (1, 1), (2, 1)]);
+    await_groups(
+        &Archive::open(data.path(), key().stream(), HOUR, Default::default()),
+        &[(0, 1), (1, 1), (2, 1)],
+    );
 }
 
 #[test]
 fn it_forgets_what_is_trimmed_or_outside_the_window() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("K.K.K.K.K."));
     made.chunks(2).for_each(|group| record(data.path(), group));
-    let archive = Archive::open(data.path(), key().stream(), TimeDelta::millis(1_100));
+    let archive =
+        Archive::open(data.path(), key().stream(), TimeDelta::millis(1_100), Default::default());
     await_groups(&archive, &[(2, 2), (4, 2), (6, 2)]);
     assert!(archive.read(made[0].id(), 1).is_err());
     trim::remove(&mut folder_of(data.path(), Source::Log), 2).unwrap();
@@ -88,7 +98,7 @@ fn damage_anywhere_in_a_record_costs_only_the_rest_of_its_group() {
         bytes[before + offset] ^= 0x40;
         fs::create_dir(folder.path()).unwrap();
         folder.create(0).and_then(|()| folder.append(&bytes)).unwrap();
-        let archive = Archive::open(data.path(), key().stream(), HOUR);
+        let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
         while !archive.is_loaded() {
             thread::yield_now();
         }
@@ -102,7 +112,7 @@ fn a_folder_that_release_0_4_wrote_can_be_played_again() {
     let data = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/folder-0.4/data");
     let link = fs::read_to_string(data.join("link")).unwrap();
     let stream = link.trim().parse::<swarmcast_proto::StreamUrl>().unwrap().stream;
-    let archive = Archive::open(&data, stream, HOUR);
+    let archive = Archive::open(&data, stream, HOUR, Default::default());
     while !archive.is_loaded() {
         thread::yield_now();
     }
@@ -127,7 +137,7 @@ fn a_table_of_contents_is_used_only_while_it_is_whole_and_its_segments() {
     made.chunks(120).for_each(|part| record(data.path(), part));
     let tables = Folder::with_extension(&data.path().join("log.contents"), "toc");
     let reopen = || {
-        let archive = Archive::open(data.path(), key().stream(), HOUR);
+        let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
         await_groups(&archive, &[(0, 60), (60, 60), (120, 60), (180, 60)]);
         archive
     };
@@ -159,33 +169,62 @@ fn a_record_that_has_taken_anothers_place_is_not_given_under_that_name() {
     };
     fs::create_dir(folder.path()).unwrap();
     write(&made[2..]);
-    let archive = Archive::open(data.path(), key().stream(), HOUR);
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
     await_groups(&archive, &[(2, 1)]);
     // Once all copies have been deleted for room, the next are numbered from zero again.
     write(&made[..2]);
     assert!(archive.read_records(made[2].id(), 1).is_err());
 }
 
+/// Writes one segment of this `source`.
+fn write(data: &Path, source: Source, number: u64, generations: &[Generation]) {
+    let folder = folder_of(data, source);
+    fs::create_dir_all(folder.path()).unwrap();
+    let framed = Vec::from_iter(generations.iter().flat_map(|it| frame(&it.to_record())));
+    fs::write(folder.path_of(number), framed).unwrap();
+}
+
 #[test]
-fn a_copy_that_cannot_be_read_is_not_taken_to_be_outside_the_window() {
-    let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
-    let folder = folder_of(data.path(), Source::Copies);
-    fs::create_dir(folder.path()).unwrap();
-    // Not even root can read this.
-    std::os::unix::fs::symlink(data.path(), folder.path_of(0)).unwrap();
-    let framed = Vec::from_iter(made[2..].iter().flat_map(|it| frame(&it.to_record())));
-    fs::write(folder.path_of(1), framed).unwrap();
-    let archive = Archive::open(data.path(), key().stream(), HOUR);
-    await_groups(&archive, &[(2, 1)]);
-    Copies::of(&archive).make_room();
-    assert!(folder.path_of(0).exists());
+fn what_is_backfilled_takes_its_place_in_whatever_order_it_comes() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("K..K..K..K..K"));
+    record(data.path(), &made[7..]);
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
+    await_groups(&archive, &[(9, 3)]);
+    write(data.path(), Source::Backfill, 0, &[&made[4..7], &made[0..2]].concat());
+    await_groups(&archive, &[(0, 2), (6, 3), (9, 3)]);
+    write(data.path(), Source::Backfill, 1, &made[1..4]);
+    await_groups(&archive, &[(0, 3), (3, 3), (6, 3), (9, 3)]);
+    assert_eq!(archive.read(made[0].id(), 13).unwrap(), made);
+}
+
+#[test]
+fn it_follows_the_chain_of_terms_and_goes_back_to_one_that_outlasts_the_other() {
+    let (data, first) = (tempfile::tempdir().unwrap(), generations(&"K....".repeat(8)));
+    let (tail, epoch) = (first[6].manifest(), first[0].id().epoch);
+    let id = Epoch { count: epoch.count + 1, nonce: !epoch.nonce, ..epoch };
+    let term = Term { id, from: 7, parent: epoch.check(), follows: tail.short_hash() };
+    let second = Vec::from_iter(first[7..14].iter().map(|it| {
+        let mut manifest = Manifest { keyframe: it.id().seq % 4 == 0, ..it.manifest().clone() };
+        manifest.extensions.set(TERM, &term);
+        Generation::sign(manifest, it.bytes().into(), &key())
+    }));
+    record(data.path(), &first[..12]);
+    write(data.path(), Source::Backfill, 0, &second);
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
+    await_groups(&archive, &[(0, 5), (5, 3), (8, 4)]);
+    assert_eq!(archive.read(first[0].id(), 14).unwrap(), [&first[..7], &second].concat());
+    record(data.path(), &first[12..]);
+    await_groups(&archive, &Vec::from_iter((0..7).map(|it| (5 * it, 5))));
+    assert_eq!(archive.read(first[0].id(), 40).unwrap(), first);
 }
 
 #[test]
 fn copies_that_have_lost_their_end_or_all_their_files_are_found_to_be_damaged() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("KK"));
-    let mut copies = Copies::of(&Archive::open(data.path(), key().stream(), HOUR));
-    made.iter().for_each(|it| copies.append(&[&it.to_record()]).unwrap());
+    let folder = folder_of(data.path(), Source::Copies);
+    fs::create_dir(folder.path()).and_then(|()| EndsFile::beside(folder.path()).create()).unwrap();
+    let (mut copies, _) = Segments::recover(folder, u64::MAX).unwrap();
+    copies.commit(made.iter().map(Generation::to_record)).unwrap();
     let is_damaged = || !crate::log::CopiedRun::all_in(data.path()).unwrap().1.is_empty();
     assert!(!is_damaged());
     let path = folder_of(data.path(), Source::Copies).path_of(0);

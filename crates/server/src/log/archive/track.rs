@@ -5,12 +5,10 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use swarmcast_proto::wire::{ClockTie, manifest_fields};
-use swarmcast_proto::{GenerationId, Heights, Manifest, Rate, TimeDelta};
+use swarmcast_proto::{GenerationId, Manifest, TimeDelta};
 
 use crate::log::frame::HEADER_BYTES;
 
-/// A manifest that is dated further than this from the one before is believed only if it is signed.
-const LONGEST_USUAL_STEP: TimeDelta = TimeDelta::secs(2);
 /// If the next generation comes later than this, the feed had stopped.
 const PAUSE: TimeDelta = TimeDelta::secs(1);
 /// Nothing says how long the last generation before a gap was.
@@ -19,9 +17,11 @@ const USUAL_LENGTH: TimeDelta = TimeDelta::millis(150);
 /// A folder of segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
-    /// What this origin has signed.
+    /// What this origin has signed, or has followed as the other signed it.
     Log,
-    /// What it has fetched from the other.
+    /// What it had missed, and has fetched since.
+    Backfill,
+    /// What release 0.5 or 0.6 fetched from the other origin.
     Copies,
 }
 
@@ -29,6 +29,8 @@ pub enum Source {
 #[derive(Clone, Copy, Debug)]
 pub struct Entry {
     pub seq: u32,
+    /// The `check` of its term.
+    pub term: u32,
     pub time: TimeDelta,
     pub is_keyframe: bool,
     is_last: bool,
@@ -48,7 +50,19 @@ impl Entry {
     ) -> Self {
         let &Manifest { id, time, keyframe: is_keyframe, last: is_last, .. } = manifest;
         let picture = manifest.picture_id().and_then(NonZeroU32::new);
-        Self { seq: id.seq, time, is_keyframe, is_last, picture, source, segment, offset, len }
+        let term = manifest.term().check();
+        Self {
+            seq: id.seq,
+            term,
+            time,
+            is_keyframe,
+            is_last,
+            picture,
+            source,
+            segment,
+            offset,
+            len,
+        }
     }
 
     fn is_followed_by(&self, next: &Self) -> bool {
@@ -88,7 +102,7 @@ impl Group {
     }
 }
 
-/// One rendition of one run. It is never empty, and begins with a keyframe.
+/// One rendition of one run, along the chain of its terms. It is never empty, and begins with a keyframe.
 #[derive(Default)]
 pub(super) struct Track {
     pub clock_zero: TimeDelta,
@@ -96,31 +110,15 @@ pub(super) struct Track {
     pub tie: Option<ClockTie>,
     /// `None` if it could not be measured.
     pub feed_lag: Option<TimeDelta>,
-    /// As of its last keyframe, the height if the stream has a ladder, and the price.
-    pub height: u16,
-    pub rate: Rate,
     pub entries: VecDeque<Entry>,
 }
 
 impl Track {
-    /// `None` unless `manifest` is a keyframe's.
-    pub fn begin(manifest: &Manifest, entry: Entry) -> Option<Self> {
-        let mut track = Self {
-            clock_zero: TimeDelta::secs(manifest.clock_zero_s()? as i64),
-            tie: manifest.extensions.value(manifest_fields::CLOCK_TIE),
-            feed_lag: (!manifest.is_lag_unknown()).then(|| manifest.feed_lag()),
-            ..Self::default()
-        };
-        track.push(manifest, entry);
-        Some(track)
-    }
-
-    pub fn push(&mut self, manifest: &Manifest, entry: Entry) {
-        self.entries.push_back(entry);
-        if manifest.keyframe {
-            self.height = Heights::of(manifest).0[usize::from(manifest.id.epoch.rendition)];
-            self.rate = manifest.contract().unwrap_or(manifest.bitrate);
-        }
+    /// Takes what the manifest of its `first` keyframe says of all of it.
+    pub fn begin_as(&mut self, first: &Manifest) {
+        self.clock_zero = TimeDelta::secs(first.clock_zero_s().unwrap_or(0) as i64);
+        self.tie = first.extensions.value(manifest_fields::CLOCK_TIE);
+        self.feed_lag = (!first.is_lag_unknown()).then(|| first.feed_lag());
     }
 
     pub fn position(&self, seq: u32) -> usize {
@@ -151,14 +149,6 @@ impl Track {
         let at = |time| self.entries.partition_point(|it| it.time < time);
         let (start, end) = (at(times.start), at(times.end));
         self.entries.range(start..end.max(start)).filter(|it| it.picture.is_some())
-    }
-
-    /// Whether `manifest` is just what would come next. To verify every one would take 50 times as long.
-    pub fn expects(&self, manifest: &Manifest) -> bool {
-        let last = self.entries[self.entries.len() - 1];
-        manifest.id.seq.checked_sub(1) == Some(last.seq)
-            && (last.time..=last.time + LONGEST_USUAL_STEP).contains(&manifest.time)
-            && !manifest.last
     }
 
     /// Its groups from the last keyframe by `id`, or else from the first. The last of them may yet grow.

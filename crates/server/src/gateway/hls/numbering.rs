@@ -1,0 +1,150 @@
+//! How the origin that signs numbers its pieces, in step across renditions. See journal 4600.
+
+use std::time::Duration;
+
+use swarmcast_proto::MAX_RENDITIONS;
+use swarmcast_proto::wire::HlsStandIns;
+
+use super::index::{Index, Timeline};
+use super::pieces::{Piece, TARGETS};
+
+/// Fresh numbers are the seconds since this, the start of 2020, times [`PIECES_PER_SECOND`].
+/// So they rise even if the log is lost, and fit in 31 bits until 2042.
+const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
+const PIECES_PER_SECOND: u64 = 3;
+/// Renditions may be a few pieces apart.
+const MARGIN: u64 = 6;
+/// So many numbers before a jump's first are kept for placeholders. See journal 2651.
+pub(super) const PLACEHOLDERS: u64 = 3;
+/// Renditions date the same keyframe within this much.
+const SAME_DATE: Duration = Duration::from_millis(350);
+/// The longest gap in one rendition that another's pieces fill.
+const REMEMBERED: Duration = Duration::from_secs(3_600);
+
+/// Where numbers begin afresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Jump {
+    pub number: u64,
+    pub breaks: u64,
+    pub date: Duration,
+}
+
+impl Jump {
+    /// Beyond any number that can have been given before this `date`.
+    fn by_clock(date: Duration) -> Self {
+        let seconds = date.saturating_sub(NUMBERED_SINCE).as_secs();
+        Self { number: seconds * PIECES_PER_SECOND + PLACEHOLDERS, breaks: seconds + 1, date }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Numbering {
+    index: Index,
+    jump: Option<Jump>,
+    /// The end of what came before that. Dates go by the video, which may run ahead of the clock.
+    least_date: Duration,
+    /// When a rendition's timestamps last jumped. Another's piece from then may be cut before its own.
+    pub last_break: Duration,
+    /// Players may have had numbers that the first pieces will not follow.
+    pub has_players: bool,
+}
+
+impl Numbering {
+    /// One that goes on from these `timelines`.
+    pub fn after(timelines: [Timeline; MAX_RENDITIONS]) -> Self {
+        Self { index: Index { timelines, ..Index::default() }, ..Self::default() }
+    }
+
+    pub fn timeline(&self, rendition: usize) -> &Timeline {
+        &self.index.timelines[rendition]
+    }
+
+    /// Has numbers begin afresh, beyond the clock's `now`, all that it knows, and one that a cache has `had`.
+    pub fn jump(&mut self, now: Duration, had: u64) -> Jump {
+        let mut jump = Jump::by_clock(now);
+        let lasts = self.index.timelines.iter().filter_map(|it| it.pieces.back());
+        let (number, breaks) = lasts.fold((had, 0), |(number, breaks), it| {
+            (number.max(it.number()), it.breaks.max(breaks))
+        });
+        jump.number = jump.number.max(number + MARGIN + PLACEHOLDERS);
+        jump.breaks = jump.breaks.max(breaks + 2);
+        let least_date = self.least_date.max(self.index.end());
+        *self = Self { jump: Some(jump), least_date, has_players: true, ..Self::default() };
+        jump
+    }
+
+    /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.
+    pub fn add(&mut self, mut piece: Piece) -> Piece {
+        let rendition = piece.rendition();
+        let previous = self.timeline(rendition).pieces.back().map(Piece::mark);
+        let stand_ins =
+            if piece.follows_break { self.stand_ins_before(&piece) } else { Vec::new() };
+        let named = stand_ins
+            .last()
+            .map(|it| HlsStandIns { rendition: it.epoch.rendition, last: it.number() as u32 });
+        stand_ins.into_iter().for_each(|it| self.index.timelines[rendition].append(it));
+        piece.follows_break |= self.lacks_break(&piece);
+        if self.timeline(rendition).place_next(&mut piece).is_none() {
+            piece.date = piece.date.max(self.least_date);
+            (piece.numbers, piece.breaks) = self.first_numbers(&piece);
+        }
+        piece.sign(previous.unwrap_or(0), previous.is_none() && self.has_players, named);
+        let own = &mut self.index.timelines[rendition];
+        own.pieces.push_back(piece.clone());
+        while own.pieces.len() > 1 && own.pieces[0].end() + REMEMBERED < piece.date {
+            own.pieces.pop_front();
+        }
+        piece
+    }
+
+    /// The timeline that goes furthest.
+    fn leader(&self) -> &Timeline {
+        self.index.timelines.iter().max_by_key(|it| it.end()).expect("there are several")
+    }
+
+    /// Another rendition's pieces for the gap that `piece` follows, so that all go on with the same numbers.
+    fn stand_ins_before(&self, piece: &Piece) -> Vec<Piece> {
+        let Some(last) = self.timeline(piece.rendition()).pieces.back() else {
+            return Vec::new();
+        };
+        let leader = self.leader();
+        let is_had = |it: &&Piece| {
+            it.date + SAME_DATE < last.end()
+                || it.number() <= last.number()
+                || it.seqs.start != it.keyframe
+        };
+        // Two runs' dates agree only as well as their machines' clocks.
+        let is_earlier =
+            |it: &&Piece| it.epoch.run() != piece.epoch.run() || it.middle() < piece.date;
+        let is_leaders =
+            |it: &&Piece| leader.pieces.back().map(Piece::rendition) == Some(it.rendition());
+        let lacked = leader.pieces.iter().skip_while(is_had);
+        lacked.take_while(is_earlier).take_while(is_leaders).cloned().collect()
+    }
+
+    /// Whether another rendition has had more discontinuities by the time of `piece`. Players match
+    /// renditions by counting those, so each must have them all.
+    fn lacks_break(&self, piece: &Piece) -> bool {
+        let last = self.timeline(piece.rendition()).pieces.back();
+        last.filter(|_| piece.seqs.start == piece.keyframe).is_some_and(|last| {
+            let is_no_later = |it: &&Piece| it.date < last.end() + SAME_DATE;
+            let mut others =
+                self.index.timelines.iter().filter_map(|it| it.pieces.iter().rfind(is_no_later));
+            others.any(|it| it.breaks > last.breaks)
+                || piece.date.abs_diff(self.last_break) < piece.duration / 2
+        })
+    }
+
+    /// Players change rendition by number, so one that begins late takes the numbers that the others are at.
+    fn first_numbers(&self, piece: &Piece) -> ([u64; TARGETS.len()], u64) {
+        let leader = self.leader();
+        let is_no_earlier = |it: &&Piece| it.middle() > piece.date;
+        let same = leader.pieces.iter().rev().take_while(is_no_earlier).last();
+        let next = || {
+            leader.next_numbers(piece.duration, true).zip(leader.pieces.back().map(|it| it.breaks))
+        };
+        let Jump { number, breaks, .. } = self.jump.unwrap_or(Jump::by_clock(piece.date));
+        let fresh = ([number; TARGETS.len()], breaks);
+        same.map(|it| (it.numbers, it.breaks)).or_else(next).unwrap_or(fresh)
+    }
+}

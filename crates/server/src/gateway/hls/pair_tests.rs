@@ -1,0 +1,394 @@
+//! Two origins with real logs, through takeovers, partings and old disks. Each picture of the film has its number.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::Path;
+use std::thread::sleep;
+
+use swarmcast_media::ts::Packet;
+use swarmcast_media::ts::samples::{clock_reading, tables};
+use swarmcast_proto::wire::term_fields::TERM;
+use swarmcast_proto::wire::{SignedExtensions, Term};
+use swarmcast_proto::{Epoch, Generation, GenerationId, HlsCutter, Manifest, TimeDelta};
+use tempfile::TempDir;
+
+use super::standing::Partner;
+use super::tests::segments;
+use super::writer::Writer;
+use super::*;
+use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use crate::samples::{generations, key};
+
+/// Pictures from one keyframe to the next. Each lasts a tenth of a second.
+const GROUP: u64 = 20;
+const TICKS: u64 = 9_000;
+
+type Listed = BTreeMap<i32, (i32, f64, String)>;
+
+struct Origin {
+    hls: Hls,
+    writer: Writer,
+    log: Log,
+    /// All that is in its log.
+    logged: Vec<Generation>,
+    /// The next that it signs, and its term unless that is the epoch's first.
+    next: (GenerationId, Option<Term>),
+    /// So many pictures make one of its generations.
+    pace: u64,
+    /// What tells its encoder's video from another's.
+    encoder: u8,
+    _folder: TempDir,
+}
+
+fn epoch(nth: u64) -> Epoch {
+    Epoch { count: 1_800_000_000 + nth, nonce: (nth + 1) * 0x101, rendition: 0 }
+}
+
+fn open_hls(folder: &Path) -> Hls {
+    let link = format!("swarmcast://{}@a:1?standby=b:1", hex::encode(key().stream().0));
+    let hls = Hls::new(
+        &link.parse().unwrap(),
+        &key(),
+        HlsAuthority::of(&key()),
+        folder,
+        Default::default(),
+    );
+    hls.0.state.standing.lock().is_on_air = true;
+    hls
+}
+
+fn from_nginx(uri: &hyper::Uri) -> Request<'_> {
+    let address = [192, 0, 2, 1].into();
+    Request {
+        uri,
+        caller: Caller { address, is_edge: true, is_at_tracker: false, is_after_end: false },
+        takes_gzip: false,
+        is_chromiums: false,
+        is_undated: false,
+        takes_backup: false,
+        needs_lease: true,
+        is_from_plain_cache: false,
+        is_in_edge_folder: true,
+        cached_tag: None,
+        is_at_standby: false,
+        is_last_resort: false,
+        is_hurried: false,
+    }
+}
+
+impl Origin {
+    /// One that has just started on a disk with these generations, and will sign the `nth` epoch.
+    fn on_disk(logged: &[Generation], nth: u64) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let log = Log::open(
+            DataFolder::lock(folder.path()).unwrap(),
+            &key().stream(),
+            DEFAULT_RETENTION_BYTES,
+        );
+        let (hls, next) =
+            (open_hls(folder.path()), (GenerationId { epoch: epoch(nth), seq: 0 }, None));
+        let writer = Writer::new(hls.0.state.clone());
+        let mut origin = Self {
+            hls,
+            writer,
+            log: log.unwrap(),
+            logged: Vec::new(),
+            next,
+            pace: 1,
+            encoder: 0,
+            _folder: folder,
+        };
+        origin.record(logged);
+        origin
+    }
+
+    /// One that has followed these generations until now, and will go on from them in the `nth` term.
+    fn taking_over(followed: &[Generation], nth: u64) -> Self {
+        let (mut origin, tail) =
+            (Self::on_disk(followed, nth), followed.last().unwrap().manifest());
+        let (next, parent) = (tail.id.next(), tail.term().check());
+        origin.next = (
+            next,
+            Some(Term { id: epoch(nth), from: next.seq, parent, follows: tail.short_hash() }),
+        );
+        origin
+    }
+
+    fn record(&mut self, generations: &[Generation]) {
+        let Some(last) = generations.last() else { return };
+        self.log.record(generations).unwrap();
+        self.logged.extend_from_slice(generations);
+        let archive = self.hls.0.state.archive();
+        while archive.read(last.id(), 1).is_err()
+            && archive.index().term_at(last.id().next()).is_none()
+        {
+            sleep(Duration::from_millis(5));
+        }
+    }
+
+    fn sign(&mut self, pictures: Range<u64>) -> Generation {
+        let keyframe = pictures.start.is_multiple_of(GROUP) && !pictures.is_empty();
+        let mut bytes = if keyframe { tables(&[(0x1b, 0x100), (0x0f, 0x101)]) } else { Vec::new() };
+        for picture in pictures.clone() {
+            bytes.extend(clock_reading(picture * TICKS));
+            *bytes.last_mut().unwrap() = !self.encoder;
+        }
+        let mut extensions = SignedExtensions::default();
+        self.next.1.inspect(|it| extensions.set(TERM, it));
+        let (id, time) = (self.next.0, TimeDelta::millis(100 * pictures.start as i64));
+        let sample = generations("K")[0].manifest().clone();
+        let mut manifest =
+            Manifest { id, time, keyframe, last: pictures.is_empty(), extensions, ..sample };
+        self.writer.add_cut(&mut manifest, &bytes);
+        let generation = Generation::sign(manifest, bytes, &key());
+        self.next.0 = id.next();
+        self.next.1.iter_mut().for_each(|it| it.follows = generation.manifest().short_hash());
+        self.hls.0.state.standing.lock().note_generation(clock::now(), id.epoch);
+        generation
+    }
+
+    /// Broadcasts this part of the `film`.
+    fn send(&mut self, film: Range<u64>) {
+        let first = self.sign(film.start..film.start + 1);
+        self.record(&[first]);
+        self.writer.await_log();
+        let starts = Vec::from_iter(
+            (film.start + 1..film.end).filter(|it| it % self.pace == 0 || *it == film.start + 1),
+        );
+        let ends = starts.iter().skip(1).copied().chain([film.end]);
+        let rest =
+            Vec::from_iter(starts.iter().zip(ends).map(|(&start, end)| self.sign(start..end)));
+        self.record(&rest);
+    }
+
+    fn end(&mut self, at: u64) {
+        let last = self.sign(at..at);
+        self.record(&[last]);
+    }
+
+    fn has_just_heard_the_other(&self) {
+        let partner = Partner { is_heard: true, ..Partner::default() };
+        self.hls.0.state.standing.lock().note_partner(clock::now(), None, partner);
+    }
+
+    /// The status, the entity tag and the body that our nginx gets for this file, if it has `had` that tag.
+    fn get(&self, file: &str, had: Option<&str>) -> (u16, Option<String>, Vec<u8>) {
+        let uri = format!("/hls/shared/{file}").parse().unwrap();
+        let request = Request { cached_tag: had, ..from_nginx(&uri) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        runtime.block_on(async {
+            // On a busy machine, the first answer might otherwise come too late.
+            self.hls.0.playlists.listings.current(&self.hls.0.state, false).await;
+            let (head, body) = self.hls.get(&request).await.0.into_parts();
+            let body = http_body_util::BodyExt::collect(body).await.unwrap().to_bytes();
+            let tag = head.headers.get("etag").map(|it| it.to_str().unwrap().into());
+            (head.status.as_u16(), tag, body.into())
+        })
+    }
+
+    fn playlist(&self) -> String {
+        let (status, _, body) = self.get("m0-2.m3u8", None);
+        assert_eq!(status, 200);
+        std::io::read_to_string(flate2::read::GzDecoder::new(&body[..])).unwrap()
+    }
+
+    fn listed(&self) -> Listed {
+        segments(&self.playlist())
+    }
+
+    fn segment(&self, address: &str) -> Option<Vec<u8>> {
+        let (status, _, body) = self.get(address.trim_start_matches("../"), None);
+        (status == 200).then_some(body)
+    }
+
+    /// The pictures of all that it lists.
+    fn film(&self) -> Vec<u64> {
+        let bytes =
+            Vec::from_iter(self.listed().values().flat_map(|it| self.segment(&it.2).unwrap()));
+        bytes
+            .as_chunks()
+            .0
+            .iter()
+            .filter_map(|it| Packet(it).pcr())
+            .map(|it| it.as_millis() as u64 / 100)
+            .collect()
+    }
+}
+
+fn first_origin(film: Range<u64>) -> Origin {
+    let mut origin = Origin::on_disk(&[], 0);
+    origin.send(film);
+    origin
+}
+
+fn gives_a_number_again(before: &Listed, after: &Listed) -> bool {
+    after.iter().any(|(number, it)| before.get(number).is_some_and(|had| had != it))
+}
+
+#[test]
+fn a_standby_and_a_restarted_origin_give_the_same_playlist_and_segments_from_their_logs() {
+    let first = first_origin(0..130);
+    let second = Origin::on_disk(&first.logged, 1);
+    assert_eq!(second.playlist(), first.playlist());
+    assert_eq!(second.film(), Vec::from_iter(0..120));
+    assert!(first.listed().values().all(|it| second.segment(&it.2) == first.segment(&it.2)));
+}
+
+#[test]
+fn wherever_a_term_begins_the_playlist_goes_on_with_no_discontinuity_and_every_picture() {
+    let first = first_origin(0..70);
+    // The last few had not been copied when it died, though one of them had ended a listed segment.
+    for copied in [22, 40, 41, 59, 60, 61, 70] {
+        let mut second = Origin::taking_over(&first.logged[..copied], 1);
+        second.send(copied as u64..130);
+        assert!(second.playlist().starts_with(&first.playlist()), "{copied}");
+        assert!(!second.playlist().contains("DISCONTINUITY\n"));
+        assert_eq!(second.film(), Vec::from_iter(0..120));
+    }
+}
+
+#[test]
+fn a_plain_cache_that_turns_between_parted_origins_with_one_encoder_is_given_no_number_again() {
+    let mut first = first_origin(0..50);
+    let mut second = Origin { pace: 2, ..Origin::taking_over(&first.logged, 1) };
+    first.send(50..150);
+    second.send(50..150);
+    assert_eq!((first.listed().len(), first.listed()), (7, second.listed()));
+    assert!(first.listed().values().all(|it| second.segment(&it.2) == first.segment(&it.2)));
+}
+
+/// Two origins that have been parted since the fifth second, and each have an encoder of their own.
+fn parted_with_unlike_video() -> [Origin; 2] {
+    let mut first = first_origin(0..50);
+    let mut second = Origin { encoder: 1, ..Origin::taking_over(&first.logged, 1) };
+    first.send(50..110);
+    second.send(50..110);
+    [first, second]
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_plain_cache_that_turns_between_parted_origins_is_given_no_number_again() {
+    let [first, second] = parted_with_unlike_video();
+    assert!(!gives_a_number_again(&first.listed(), &second.listed()), "known issue");
+}
+
+#[test]
+fn no_address_has_two_contents_and_our_nginx_is_given_no_number_again() {
+    let [first, mut second] = parted_with_unlike_video();
+    let (had, tag) = (first.listed(), first.get("m0-2.m3u8", None).1);
+    let shared = Vec::from_iter(had.values().map(|it| second.segment(&it.2).is_some()));
+    assert_eq!(shared, [true, true, false, false, false]);
+    assert_eq!(second.get("m0-2.m3u8", tag.as_deref()).0, 404);
+    sleep(Duration::from_secs(1));
+    second.send(110..130);
+    assert_eq!(second.get("m0-2.m3u8", tag.as_deref()).0, 200);
+    assert!(second.listed().keys().min() > had.keys().max());
+}
+
+#[test]
+fn an_origin_that_has_lost_lists_the_winners_playlist_once_it_has_its_generations() {
+    let [mut first, second] = parted_with_unlike_video();
+    first.record(&second.logged[50..]);
+    while first.hls.0.state.archive().read(second.logged[109].id(), 1).unwrap()
+        != second.logged[109..]
+    {
+        sleep(Duration::from_millis(5));
+    }
+    assert_eq!(first.playlist(), second.playlist());
+    assert!(second.listed().values().all(|it| first.segment(&it.2) == second.segment(&it.2)));
+}
+
+#[test]
+fn a_new_epoch_lists_what_was_growing_and_goes_on_after_one_discontinuity() {
+    let first = first_origin(0..73);
+    let mut second = Origin::on_disk(&first.logged, 1);
+    second.has_just_heard_the_other();
+    second.send(80..130);
+    assert!(second.playlist().starts_with(&first.playlist()));
+    assert_eq!(second.playlist().matches("DISCONTINUITY\n").count(), 1);
+    assert_eq!(second.film(), Vec::from_iter((0..73).chain(80..120)));
+}
+
+#[test]
+fn an_origin_on_a_disk_that_may_be_old_gives_no_number_again() {
+    let first = first_origin(0..130);
+    for (copied, witnessed) in [(50, None), (129, None), (50, first.listed().keys().max().copied())]
+    {
+        let mut old = Origin::on_disk(&first.logged[..copied], 1);
+        old.hls.0.state.standing.lock().witnessed = witnessed.map(|it| it as u64);
+        old.send(140..190);
+        assert!(old.listed().keys().min() > first.listed().keys().max());
+    }
+}
+
+#[test]
+fn a_lone_origin_on_its_own_disk_goes_on_with_its_numbers() {
+    let first = first_origin(0..130);
+    let mut again = Origin::on_disk(&first.logged, 1);
+    again.hls.0.state.standing.lock().witnessed = first.listed().keys().max().map(|&it| it as u64);
+    again.send(140..190);
+    assert!(again.playlist().starts_with(&first.playlist()));
+}
+
+#[test]
+fn the_last_playlist_has_every_picture_whoever_ends_it() {
+    let mut first = first_origin(0..73);
+    let mut second = Origin::on_disk(&first.logged, 1);
+    first.end(73);
+    let end = second.sign(73..73);
+    second.log.record(&[end]).unwrap();
+    while !second.hls.0.state.archive().is_over() {
+        sleep(Duration::from_millis(5));
+    }
+    for origin in [first, second] {
+        assert!(origin.playlist().ends_with("#EXT-X-ENDLIST\n"));
+        assert_eq!(origin.film(), Vec::from_iter(0..73));
+    }
+}
+
+#[test]
+fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_while() {
+    let first = first_origin(0..130);
+    let mut second = Origin::taking_over(&first.logged[..50], 1);
+    second.send(50..52);
+    second.end(52);
+    let [theirs, ours] = [&first, &second].map(|it| it.get("m0-2.m3u8", None).1.unwrap());
+    let asked = clock::now();
+    assert_eq!([&theirs, &ours].map(|it| second.get("m0-2.m3u8", Some(it)).0), [404, 200]);
+    assert!(
+        second.hls.0.state.demand.lock()[0].is_awaited(asked),
+        "with no replay it would exit meanwhile"
+    );
+    let mut standing = second.hls.0.state.standing.lock();
+    let mut is_overdue = |tag| {
+        standing.note_conflict(clock::now() + TimeDelta::secs(12), Tag::parse(tag, 0).unwrap())
+    };
+    assert!(is_overdue(&theirs));
+    assert!(!is_overdue("1~1"), "a later end has its own while");
+}
+
+/// Whether an origin that stands by, and hears the other, leaves it to that to let in such a `request`.
+fn is_referred(request: &Request<'_>) -> bool {
+    let standby = Origin::on_disk(&[], 1);
+    let partner = Partner { is_heard: true, ..Partner::default() };
+    standby.hls.0.state.standing.lock().note_partner(clock::now(), Some("a:1".into()), partner);
+    standby.hls.refer(request).is_some()
+}
+
+#[test]
+fn a_standby_lets_players_in_only_for_an_nginx_that_cannot_reach_the_other_origin() {
+    let uri = Hls::MASTER.parse().unwrap();
+    assert!(is_referred(&from_nginx(&uri)));
+    assert!(!is_referred(&Request { is_last_resort: true, ..from_nginx(&uri) }));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_plain_cache_that_reaches_only_the_standby_is_served() {
+    let uri = Hls::MASTER.parse().unwrap();
+    assert!(
+        !is_referred(&Request { is_from_plain_cache: true, ..from_nginx(&uri) }),
+        "known issue"
+    );
+}

@@ -1,0 +1,60 @@
+//! What the origin that writes a stream has decided of its HLS. See `docs/spec/hls-output.md`.
+
+use crate::format::{Bits, Micros, wire_struct};
+use crate::{Epoch, TimeDelta};
+
+wire_struct! {
+    /// One piece of a rendition's playlists: some earlier generations in a row, and the numbers that they are given.
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct HlsCut {
+        /// Its timestamps do not go on from those of the piece before it.
+        pub follows_break: bool,
+        /// Players may have had other numbers before it, which do not lead up to its own.
+        pub follows_jump: bool,
+        /// The next piece goes on from the same keyframe.
+        pub is_continued: bool,
+        /// Its run stopped with it, perhaps within a picture.
+        pub is_cut_short: bool,
+        /// A bit for each of the captions CC1 to CC4 that has been seen.
+        pub captions: u8 as Bits<4>,
+        /// Its generations' epoch, unless that is the manifest's.
+        pub epoch: Option<Epoch>,
+        /// The sequence number of the first.
+        pub first: u32,
+        /// How many there are.
+        pub count: u16,
+        /// The last keyframe is so many generations before the first.
+        pub lead_in: u16,
+        /// How BLAKE3 of their bytes begins.
+        pub digest: u64,
+        /// The link of its rendition's piece before it, or 0.
+        pub previous: u64,
+        /// Another rendition's pieces, which have the numbers between that one's and its own.
+        pub stand_ins: Option<HlsStandIns>,
+        /// Its segment's media sequence number, for each target duration. The first is its own number.
+        pub numbers: Vec<u32>,
+        /// Its discontinuity sequence number.
+        pub breaks: u32,
+        /// Since 1970.
+        pub date: TimeDelta as Micros<56>,
+        /// By its timestamps.
+        pub duration: TimeDelta as Micros<40>,
+        /// About its length as MPEG-TS.
+        pub bytes: u32,
+        /// Its pictures.
+        pub frames: u16,
+        /// It differs whenever the rendition's tracks do.
+        pub tracks: u32,
+    }
+}
+
+wire_struct! {
+    /// The pieces that fill a gap in another rendition's playlists.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct HlsStandIns {
+        /// Their own.
+        pub rendition: u8 as Bits<3>,
+        /// The number that the last has there.
+        pub last: u32,
+    }
+}

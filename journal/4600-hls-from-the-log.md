@@ -1,0 +1,60 @@
+# 4600. HLS is a function of the log
+
+**The problem.** HLS kept a history of its own: an index in a file, which the standby copied over TCP along with recent video. Ten files mended the two copies after each kind of fault,
+and six known issues were left. With terms, both origins' logs have every generation, so that history had become a second copy of the first.
+
+## Who decides the cuts
+
+| Design | Judgement |
+|---|---|
+| Each origin cuts the generations that it sees | Not built. The numbers depend on where it began, and durations need the video, so a restart would read the whole window. |
+| The server hands the origin a cut for the next manifest | Not built. It needs no call from the signer, but a cut then waits for one more generation. With a fragment or a slide every few seconds, so would every playlist. |
+| A few bytes in every manifest | Not built. A piece's start can move back to a keyframe once its time is known, and every viewer would pay for each generation. |
+| **The signer shows each generation to the cutter, which may add one finished piece** | 74 bytes for each piece. One that finds no room waits for the next manifest, so the limit of 255 bytes is never reached. |
+
+Readers use only the archive, and keep no video in memory. That adds up to 0.1 s to a playlist, the time between two looks at the log.
+The writer too reads its last cut from the archive, on another thread, whether it has taken over or restarted. Generations wait for that uncut, and their cuts are signed a little late.
+
+## What names a segment
+
+The plan was the term of its last generation. But an origin can die after it has listed a piece, and before the standby has the generation that ended it. The standby then cuts the same video under another term,
+and the playlist would name another address under the same number, which RFC 8216 (6.2.1) forbids. So a name has a hash of the video instead. Parted origins with one encoder then write the same playlist, though their generations differ.
+The cost is nine random digits for each segment, about 4 bytes once compressed. By that sum a three-hour playlist grows from 20 kB to over 40.
+
+## What is left of known issue 1821
+
+With one encoder it has gone. With `--ladder`, or an encoder for each origin, the two have other bytes, and no design that we found removes it:
+
+- The standby cannot tell an origin that has died from one that it cannot hear. After a death it must give the next number, or its players stop and lose frames.
+- The origin cannot tell that either, so it must give the next number too.
+- A plain cache says nothing of which origin it asked last, and a player's address never changes.
+
+A jump at every such takeover would keep the numbers apart. It would cost every player a stall of up to 7 s ([2651](2651-placeholders-after-a-jump.md)) at the common fault, to spare some a few seconds at a rare one.
+Our nginx shows its `ETag`, so there the writer jumps only when it must.
+
+A disk that is rolled back in place, with its inodes, still passes for the one that was written. A note in `/dev/shm` would show that, but a container or a unit with `RemoveIPC` loses such a note at each restart, which would then always jump.
+
+## The past before a jump
+
+It is the log's storyline, numbered backwards, as before ([1833](1833-editions.md)). What is new is that it can grow, when the other origin's run is backfilled.
+So an edition is no longer stored. It is a hash of where the past's runs end, and a player whose edition is out of date gets only what follows the jump.
+
+## Who answers
+
+An origin that stands by now serves playlists and segments, but still holds no leases, or the two would each fill the budget.
+It used to forward the requests of an edge that could not reach the other ([2655](2655-an-edge-cut-off-from-the-origin.md)). Now nginx says so itself. Another cache cannot, and that is lost.
+
+nginx waited 3 s for an answer about a player, and then 4 s for the playlist, which is longer than a player's three segments last. A second for each would have cut off honest answers, which can take 2 s when the budget is full.
+So it first asks for an answer within the second, and only after a 404 for a patient one.
+
+A standby used to serve the window after a death in a break only while the dead origin's port refused its calls. It makes no calls now, and goes by its trackers' word alone.
+That is wrong only if the origin lives and has video again, while neither the standby nor any of its trackers hears it, and the standby has no feed.
+
+## Wrong guesses
+
+- The newest piece was first chosen by its date. Dates go by the video, which can run ahead of the clock, so a piece after a jump could seem older than the one before it.
+- The copier of the window also told each origin what the other had leased on the edge. That part had to stay, as `rewind/partner.rs`.
+
+## Not built
+
+The low-latency playlist still has a cutter of its own, and begins afresh at a takeover. Its parts could be runs of generations, named like video that no cut describes, but its target would have to be signed too.
