@@ -1,5 +1,5 @@
-"""Motion alternates with slides, through three rungs. A ladder may leave slides out, with the last six
-pictures before them. Each rung must have all other motion, and nothing twice. The sound and the export must be whole.
+"""Motion alternates with slides, through three rungs.
+Each rung must have every picture, and nothing twice. The sound and the export must be whole.
 The control is motion throughout. A viewer changes rung meanwhile, and must get no picture twice.
 It changes by dates, so the rungs must date each keyframe alike.
 
@@ -27,7 +27,6 @@ from picture_rig import compare, number, thumbnails
 
 seal()
 LADDER = "180p:800kbit,144p:600kbit,108p:400kbit"
-MOTION = {*range(44), *range(149, 170), *range(336, 400)}
 # Steps of 2 s, 0.6 s, 0.88 s and 0.92 s lie on each side of what counts as a still, and as a slide.
 MIXED = ",select='lt(n,50)+eq(n,99)+between(n,149,175)+eq(n,190)+eq(n,212)+between(n,235,236)+eq(n,286)+gt(n,335)'"
 
@@ -60,10 +59,10 @@ def trial(name, clip, then, options):
         show.stop(8)
         rungs = [show.export(f"{n}.ts", "--rendition", str(n)) for n in range(3)]
         faults = [compare(f"{name} {n}", [path(clip)], it) for n, it in enumerate(rungs)]
-        whole = [not wrong and (MOTION.isdisjoint(missing) if then else not missing) for missing, wrong in faults]
+        whole = [it == ([], []) for it in faults]
         whole.append(compare(f"{name} export", [path(clip)], show.export()) == ([], []))
         played, sent = len(times(show.output, "a:0")), len(times(clip, "a:0"))
-        whole += [played > 0.95 * sent, ("slides_held" in show.log()) == bool(then)]
+        whole.append(played > 0.95 * sent)
         whole.append(compare(f"{name} viewer", [path(clip)], show.output)[1] == [])
         keyframes = [keyframes_in(rung) for rung in rungs]
         skew_ms = worst_skew_ms(show.data)

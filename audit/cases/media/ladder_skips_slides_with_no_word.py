@@ -1,5 +1,5 @@
-"""ffmpeg holds five pictures until more come, so a ladder would put out slides too late to be played.
-It must refuse them, in any codec, and say why. The control is the same stream with no ladder, which must be played.
+"""ffmpeg holds five pictures until more come. A ladder must still play a broadcast that has only slides, in any
+codec, with its sound. The control is the same stream with no ladder.
 
     python3 ladder_skips_slides_with_no_word.py target/release/swarmcast
 """
@@ -8,6 +8,7 @@ from media_rig import X264, Show, ffmpeg, frames_on, picture, seal, slides, time
 
 seal()
 H264 = f"{X264} -g 1 -bf 0"
+TRACKS = ("a:0", 0x101), ("v:0", 0x100)
 H265 = "-c:v libx265 -preset ultrafast -x265-params log-level=0:keyint=1:pools=2"
 
 
@@ -17,10 +18,10 @@ def trial(name, options, *flags):
     def run():
         show, packets = Show(name, "udp", *flags), slides(f"{name}.ts", 50)
         show.send_udp(packets)
-        played, sent = len(times(show.stop(4).output, "a:0")), frames_on(0x101, packets)
-        refusals = [it for it in show.log().splitlines() if "Dropped the encoder" in it and "slides" in it]
-        print(f"{name}: {played} of {sent} frames of sound were played; {refusals[:1]}")
-        return bool(refusals) if flags else played > 0.9 * sent and not refusals
+        output = show.stop(4).output
+        sound, pictures = [(len(times(output, it)), frames_on(pid, packets)) for it, pid in TRACKS]
+        print(f"{name}: (played, sent) are {sound} frames of sound, and {pictures} pictures")
+        return sound[0] >= 0.9 * sound[1] and pictures[0] == pictures[1]
 
     return run
 

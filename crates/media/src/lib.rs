@@ -41,6 +41,7 @@ pub mod objects;
 mod packager;
 mod picture_digests;
 mod picture_reader;
+mod recent_pictures;
 mod remuxer;
 mod saved_reader;
 mod shape;
@@ -77,6 +78,7 @@ pub use mp4::{
 pub use novelty::NoveltyReader;
 pub use picture_digests::{DigestReader, PictureDigest};
 pub use picture_reader::{CodedPicture, PictureReader};
+pub use recent_pictures::{RecentPictures, Still};
 pub use remuxer::{Format, Output, Remuxer};
 pub use saved_reader::SavedReader;
 pub use shape::PictureShape;

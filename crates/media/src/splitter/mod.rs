@@ -53,6 +53,21 @@ impl MediaTime {
     pub const fn ticks_after(self, earlier: Self) -> i64 {
         self.0.wrapping_sub(earlier.0) << 31 >> 31
     }
+
+    /// So many `ticks` later.
+    pub const fn plus(self, ticks: i64) -> Self {
+        Self(self.0.wrapping_add(ticks))
+    }
+
+    /// The earlier of the two.
+    pub const fn min_of(self, other: Self) -> Self {
+        if self.ticks_after(other) > 0 { other } else { self }
+    }
+
+    /// The later of the two.
+    pub const fn max_of(self, other: Self) -> Self {
+        if self.ticks_after(other) < 0 { other } else { self }
+    }
 }
 
 /// Whole packets, tags or chunks.
@@ -207,6 +222,12 @@ impl Splitter {
     /// MPEG-TS's tables as at its last keyframe, for a decoder that begins between keyframes.
     pub fn tables(&self) -> &[u8] {
         if let State::Ts(ts) = &self.state { &ts.tables } else { &[] }
+    }
+
+    /// The PID of MPEG-TS's picture, as at its last keyframe.
+    pub(crate) fn leading_pid(&self) -> Option<u16> {
+        let State::Ts(ts) = &self.state else { return None };
+        ts.tracks.as_ref().map(|it| it.leading.1)
     }
 
     /// How many sound tracks MPEG-TS listed at its last keyframe.

@@ -13,7 +13,7 @@ use crate::MediaTime;
 use crate::frame::millis;
 
 /// Where ffmpeg puts its program map.
-const MAP_PID: u16 = 0x1000;
+pub(super) const MAP_PID: u16 = 0x1000;
 /// What one packet can hold of a map, after its header and before its checksum.
 const MAX_MAP_BYTES: usize = PACKET_BYTES - 17;
 /// Sound is quicker to encode. If it were far ahead, the packager would think that the picture had stopped.

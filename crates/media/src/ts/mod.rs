@@ -25,6 +25,7 @@ mod program;
 mod random_access;
 mod restamp;
 mod retimer;
+mod rungs;
 #[cfg(any(test, feature = "samples"))]
 #[doc(hidden)]
 pub mod samples;
@@ -33,7 +34,6 @@ mod select;
 mod silence;
 mod sound_layouts;
 mod sound_places;
-mod stale;
 #[cfg(test)]
 mod tests;
 mod timestamped;
@@ -62,11 +62,11 @@ pub(crate) use program::{MapFinder, program_map, program_tables};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
 pub(crate) use retimer::Retimer;
+pub use rungs::{LadderUnit, RungFormat, RungPictures, RungReader, RungWriter};
 pub(crate) use scte35::CueReader;
 pub(crate) use select::{in_whole_cycles, select};
 pub(crate) use silence::{silence_before, span_of_pictures, with_silence};
 pub(crate) use sound_layouts::number_layouts;
-pub use stale::StalePictures;
 pub(crate) use timestamped::TimestampedReader;
 
 use crate::{Damage, InputError, PictureShape, captions};

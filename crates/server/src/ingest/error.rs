@@ -37,12 +37,6 @@ pub enum IngestError {
          it again first with: ffmpeg -i FILE -c:a copy -g 50 NEW.mp4"
     )]
     ShownOtherwise(&'static str),
-    /// It has had only slides, of which a ladder would put out none in time.
-    #[error(
-        "the input's pictures are over half a second apart, which --ladder cannot encode in time; leave \
-         that option out, since slides need no ladder, or have the encoder repeat each slide"
-    )]
-    Slides,
     /// The ffmpeg that is installed is too old to read it.
     #[error(
         "{codec} by Enhanced RTMP needs ffmpeg {release} or later; install that, or encode H.264 and AAC"

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use swarmcast_media::PictureShape;
+use swarmcast_media::ts::RungFormat;
 use swarmcast_proto::Rate;
 
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
@@ -31,6 +32,14 @@ pub(super) struct Opening {
     pub shape: Option<PictureShape>,
     /// Those that are shown in these ticks are decoded, and not encoded.
     pub skipped: Option<RangeInclusive<i64>>,
+}
+
+/// The pictures that one ffmpeg is to encode in place of the ladder's own.
+pub(super) struct Selection<'a> {
+    /// When they are shown, on a clock that wraps as that of MPEG-TS does.
+    pub ticks: RangeInclusive<i64>,
+    /// What the ladder's own makes of each rung, if that is known.
+    pub formats: Option<&'a [RungFormat]>,
 }
 
 /// One rendition.
@@ -84,17 +93,38 @@ pub(super) fn options(ladder: &[Rung], Opening { shape, skipped }: Opening) -> S
         let [from, to] = [ticks.start() - 90, ticks.end() + 90].map(|it| it as f64 / 90_000.0);
         format!("select='not(lt(n,1000)*between(t,{from:.4},{to:.4}))',")
     });
+    let pictures = picture_options(ladder, &format!("{deinterlace}{skip}"), None);
+    format!("{pictures} {}", sound_options())
+}
+
+/// The same for an ffmpeg that encodes some pictures in place of the ladder's own, and no sound.
+pub(super) fn options_for_some(ladder: &[Rung], Selection { ticks, formats }: Selection) -> String {
+    let [from, length, wrap] =
+        [*ticks.start(), ticks.end() - ticks.start(), 1 << 33].map(|it| it as f64 / 90_000.0);
+    let select = format!("{DEINTERLACE}select='lt(mod(t-({from:.6}),{wrap:.6}),{length:.6})',");
+    picture_options(ladder, &select, formats)
+}
+
+/// Each rung's pictures pass the `first` filters, and get their `formats` if those are settled.
+fn picture_options(ladder: &[Rung], first: &str, formats: Option<&[RungFormat]>) -> String {
     let tracks = ladder.iter().enumerate().map(|(n, Rung { height, rate })| {
         let kbps = (rate.as_bytes_per_sec() / 125).saturating_sub(AUDIO_KBPS + CONTAINER_KBPS);
-        let scale = format!("scale='max(round(oh*dar/2),1)*2':'trunc(min({height},ih)/2)*2'");
-        let filters = format!("{deinterlace}{skip}{scale},setsar=1");
+        let (size, level) = match formats.map(|it| it[n]) {
+            Some(RungFormat { width, height, level }) => {
+                (format!("{width}:{height}"), format!("-level:v:{n} {level} "))
+            }
+            None => {
+                let size = format!("'max(round(oh*dar/2),1)*2':'trunc(min({height},ih)/2)*2'");
+                (size, String::new())
+            }
+        };
         format!(
-            "-map 0:V:0 -filter:v:{n} {filters} \
+            "-map 0:V:0 -filter:v:{n} {first}scale={size},setsar=1 {level}\
              -b:v:{n} {kbps}k -maxrate:v:{n} {kbps}k -bufsize:v:{n} {}k ",
             kbps / 2
         )
     });
-    format!("{}{ENCODING} {ANY_FRAME_RATE} {}", String::from_iter(tracks), sound_options())
+    format!("{}{ENCODING} {ANY_FRAME_RATE}", String::from_iter(tracks))
 }
 
 /// Those for its sound, of which each frame is put out as soon as it is made.

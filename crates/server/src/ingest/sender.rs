@@ -6,9 +6,7 @@ use std::time::Duration;
 use std::{iter, thread};
 
 use swarmcast_media::ts::Restamper;
-use swarmcast_media::{
-    Container, Damage, InputError, InputReader, Part, PictureTime, TimedEvent, TsHandling,
-};
+use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TimedEvent, TsHandling};
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
 use super::dating::{self, Dates, HangUp, PauseWatch, Remedies};
@@ -16,7 +14,6 @@ use super::file::Recording;
 use super::file_start::FileStart;
 use super::operator::Operator;
 use super::parameter_sets::ParameterSets;
-use super::rung_dates::RungDates;
 use super::sessions::{CallReserve, GONE_NOTICE, Joint};
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
@@ -340,7 +337,7 @@ impl IngestSender {
             reader.expect_ladder();
         }
         let mut first_came = None;
-        let (mut rung_dates, mut sets) = (RungDates::default(), ParameterSets::default());
+        let mut sets = ParameterSets::default();
         for read in input.map(Some).chain(iter::once(None)) {
             self.bypassed.iter().flat_map(Receiver::try_iter).for_each(|it| reader.add_event(it));
             let parts = match read.transpose().map_err(Into::into)? {
@@ -382,10 +379,6 @@ impl IngestSender {
                 }
                 if is_seeking[rendition] {
                     continue;
-                }
-                if pacing == Pacing::Writer && self.ladder.len() > 1 {
-                    let picture = PictureTime::first_in(&part).map(|it| it.due);
-                    part.came = rung_dates.date(part.rendition, picture, part.came);
                 }
                 if part.container() == Container::Ts {
                     self.restamper.apply(&mut part.bytes);

@@ -60,7 +60,7 @@ impl SoundEncoder {
         let track = if id == 0 { "a:0".into() } else { format!("i:{id}") };
         let (sound, pid) = (ladder::sound_options(), FIRST_PID + nth as u16);
         let options = format!("{PROBE} {options} -map 0:{track} {sound} -mpegts_start_pid {pid}");
-        let (mut stdin, ffmpeg) = Ffmpeg::spawn_for_sound(&options, operator)?;
+        let (mut stdin, ffmpeg) = Ffmpeg::spawn_beside_ladder(&options, operator)?;
         let (process, (pipe, queued)) = (ffmpeg.process.clone(), mpsc::sync_channel(QUEUE));
         thread::spawn(move || -> io::Result<()> {
             queued.into_iter().try_for_each(|bytes: Vec<u8>| stdin.write_all(&bytes))

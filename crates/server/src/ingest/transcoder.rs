@@ -11,12 +11,12 @@ use std::mem;
 use std::ops::RangeInclusive;
 use std::process::{ChildStdin, Stdio};
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender, TrySendError};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use swarmcast_media::ts::{SoundHandover, SoundMerger, StalePictures};
+use swarmcast_media::ts::{SoundHandover, SoundMerger};
 use swarmcast_media::{
     EnhancedFlv, MediaTime, Mp4Headers, PictureShape, Piece, Splitter, TimedEvent,
 };
@@ -24,11 +24,11 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::arrivals::{Arrivals, MAX_WAIT, OUTPUT_OFFSET_TICKS};
 use super::ffmpeg::{self, Ffmpeg, Process};
+use super::held_pictures::{HeldPictures, Input, MOST_HELD};
 use super::ladder::{self, Opening};
 use super::late_sound::LateSound;
 use super::operator::Operator;
 use super::replay::{self, Replay};
-use super::slides::{Pace, PaceReader};
 use super::sound_encoder::{SoundEncoder, SoundInput};
 use super::source::{Source, TimestampedBytes};
 use super::{IngestError, Rung};
@@ -61,9 +61,8 @@ const MAX_SOUNDS: usize = 8;
 
 /// Events that may await ffmpeg's next output.
 const MAX_EVENTS: usize = 64;
-
-const SLIDES_WARNING: &str = "The input's pictures are now over half a second apart, so --ladder leaves \
-    them out until they move again. Its sound goes on, and all is recorded. Have the encoder repeat each slide.";
+/// How often a ladder that puts nothing out is checked for pictures that it holds.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Starts to read `input`, and yields the output of each ffmpeg in turn. ffmpeg loses timed events, so
 /// those are yielded apart, on the clock of its output.
@@ -86,7 +85,6 @@ pub fn start(
             run: None,
             splitter,
             replay: None,
-            pace: PaceReader::default(),
             last_read: clock::now(),
         };
         let outcome = feeder.feed(input);
@@ -116,7 +114,7 @@ pub struct Output {
     active_at: Instant,
     merger: SoundMerger,
     handover: SoundHandover,
-    stale: StalePictures,
+    held: HeldPictures,
     /// Dropping this tells the feeder that all has been read.
     _reader: Sender<()>,
     arrivals: Arc<Mutex<Arrivals>>,
@@ -128,11 +126,23 @@ impl Output {
             if let Some(piece) = self.pieces.pop_front() {
                 return Ok(Some(self.pass(piece)));
             }
-            match self.reads.recv() {
-                Ok(Read::Main(read)) => self.pieces.extend(match read.transpose()? {
-                    Some((left, bytes)) => self.splitter.push(left, &bytes)?,
-                    None => self.splitter.finish()?,
-                }),
+            let due = self.held.poll(clock::now());
+            if !due.is_empty() {
+                self.split(&due)?;
+                continue;
+            }
+            match self.reads.recv_timeout(POLL_INTERVAL) {
+                Ok(Read::Main(read)) => match read.transpose()? {
+                    Some((_, bytes)) => {
+                        let packets = self.held.push(&bytes);
+                        self.split(&packets)?;
+                    }
+                    None => {
+                        let packets = self.held.finish();
+                        self.split(&packets)?;
+                        self.pieces.extend(self.splitter.finish()?);
+                    }
+                },
                 Ok(Read::Sound(packets)) => {
                     self.merger.push_sound(&packets);
                     if clock::now() - self.active_at > IDLE_TIME
@@ -141,9 +151,15 @@ impl Output {
                         return Ok(Some(sound));
                     }
                 }
-                Err(_) => return Ok(self.flush()),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(self.flush()),
             }
         }
+    }
+
+    fn split(&mut self, packets: &[u8]) -> Result<(), IngestError> {
+        self.pieces.extend(self.splitter.push(clock::now(), packets)?);
+        Ok(())
     }
 
     fn flush(&mut self) -> Option<TimestampedBytes> {
@@ -153,7 +169,7 @@ impl Output {
 
     fn pass(&mut self, Piece { bytes, start, frames, heard, .. }: Piece) -> TimestampedBytes {
         let mut arrivals = self.arrivals.lock();
-        let bytes = self.handover.apply(&self.stale.apply(&bytes));
+        let bytes = self.handover.apply(&bytes);
         let bytes = self.merger.push_ladder(bytes, start.is_some(), &arrivals.sound_order);
         self.active_at = clock::now();
         arrivals.encoded_sounds = self.splitter.listed_sounds();
@@ -162,7 +178,7 @@ impl Output {
         let came = arrivals.earliest;
         frames.into_iter().for_each(|frame| arrivals.on_output(frame));
         if let Some(time) = heard.and_then(|it| arrivals.on_sound_output(it)) {
-            self.stale.drop_until(time);
+            self.held.give_up(time);
         }
         (came, bytes)
     }
@@ -204,7 +220,6 @@ struct Feeder {
     run: Option<Run>,
     splitter: Splitter,
     replay: Option<Replay>,
-    pace: PaceReader,
     /// The date of the last read. A piece may be much older, if it has tables from before a pause in the input.
     last_read: Instant,
 }
@@ -224,6 +239,7 @@ struct Run {
     /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
     pipe: SyncSender<Queued>,
     arrivals: Arc<Mutex<Arrivals>>,
+    input: Arc<Mutex<Input>>,
     until_read: Receiver<()>,
     /// Of its first picture.
     shape: Option<PictureShape>,
@@ -283,6 +299,19 @@ impl Run {
         shown.start() + edit - MAX_SHIFT_TICKS..=shown.end() + edit + error
     }
 
+    /// ffmpeg puts out no sound before its first picture. If the picture has stopped short of that, returns
+    /// what pushes it through: the same pictures again, which it leaves out for their times.
+    fn primer(&self, now: Instant) -> Vec<u8> {
+        let Input { pictures, spoilt_until } = &mut *self.input.lock();
+        let last = pictures.times().reduce(MediaTime::max_of);
+        let is_stuck = pictures.still(now).is_some_and(|it| it.is_whole && it.heard.is_some());
+        if !is_stuck || last == *spoilt_until || self.arrivals.lock().last_output.is_some() {
+            return Vec::new();
+        }
+        *spoilt_until = last;
+        pictures.again(MOST_HELD)
+    }
+
     fn withhold_from(&self, bytes: &mut [u8]) {
         self.mp4.iter().for_each(|it| it.withhold_from(bytes));
     }
@@ -319,13 +348,6 @@ impl Feeder {
     }
 
     fn pass(&mut self, mut piece: Piece) -> Result<(), IngestError> {
-        match self.pace.push(&piece.decode_times) {
-            _ if self.ladder.is_empty() => {}
-            Pace::Motion => {}
-            Pace::OnlySlides => return Err(IngestError::Slides),
-            // To end a broadcast for this would cost its sound and its recording too.
-            Pace::SlidesAfterMotion => self.operator.warn("slides_held", SLIDES_WARNING.into()),
-        }
         let (now, frames) = (clock::now(), piece.frames.len());
         let is_over = |run: &mut Run| {
             run.process.has_exited() || run.arrivals.lock().watchdog.has_hung(now, frames)
@@ -365,6 +387,9 @@ impl Feeder {
         // Without a ladder nothing is encoded, so no picture could be left out.
         if !self.ladder.is_empty() {
             Replay::note(&mut self.replay, &piece);
+            if let Some(run) = &self.run {
+                run.input.lock().pictures.push(now, &piece, &self.splitter);
+            }
         }
         let mut for_sound = Vec::new();
         if let Some(run) = &mut self.run {
@@ -375,6 +400,7 @@ impl Feeder {
                 }
                 for_sound.push((encoder.input.clone(), piece.bytes.clone()));
             }
+            piece.bytes.extend(run.primer(now));
             run.withhold_from(&mut piece.bytes);
         }
         piece.bytes.splice(..0, lead);
@@ -410,8 +436,11 @@ impl Feeder {
         });
         let skipped = self.finish_run().map(|run| run.encoded(shown));
         let mut lead = self.start_run(piece, &replay.headers, skipped, true)?;
-        for mut bytes in self.replay.insert(replay).pieces.iter().map(|it| it.bytes.clone()) {
-            self.run.iter().for_each(|run| run.withhold_from(&mut bytes));
+        let run = self.run.as_ref().expect("it has just been started");
+        for earlier in &self.replay.insert(replay).pieces {
+            run.input.lock().pictures.push(now, earlier, &self.splitter);
+            let mut bytes = earlier.bytes.clone();
+            run.withhold_from(&mut bytes);
             lead.extend(bytes);
         }
         Ok(lead)
@@ -470,6 +499,15 @@ impl Feeder {
                 format!("-analyzeduration {micros} -probesize {}", 2 * replay::MAX_BYTES)
             }
         };
+        let input = Arc::<Mutex<Input>>::default();
+        let held = HeldPictures::new(
+            self.ladder.clone(),
+            READ_PIPE,
+            self.operator.clone(),
+            input.clone(),
+            mp4.as_ref().map_or(0, Mp4Headers::edit_ticks),
+            skipped.as_ref().map(|it| MediaTime::from_ticks(*it.end())),
+        );
         let sound_alone = SOUND_ALONE.split(' ').filter(|_| first.lacks_picture);
         let options = probe.split(' ').chain(READ_PIPE.split(' ')).chain(sound_alone);
         let (stdin, mut ffmpeg) = Ffmpeg::spawn(
@@ -484,7 +522,8 @@ impl Feeder {
         let (pipe, queued) = mpsc::sync_channel(QUEUE);
         let arrivals = Arc::new(Mutex::new(Arrivals::since(first.came)));
         let (shared, operator) = (arrivals.clone(), self.operator.clone());
-        thread::spawn(move || write_fresh(queued, stdin, &shared, &operator));
+        let given = input.clone();
+        thread::spawn(move || write_fresh(queued, stdin, &shared, &given, &operator));
         let (reader, until_read) = mpsc::channel();
         let (reads, receiver) = mpsc::sync_channel(READS);
         let (sender, shared) = (reads.clone(), arrivals.clone());
@@ -497,7 +536,7 @@ impl Feeder {
             active_at: clock::now(),
             merger: SoundMerger::new(self.ladder.len()),
             handover,
-            stale: StalePictures::new(self.ladder.len()),
+            held,
             _reader: reader,
             arrivals: arrivals.clone(),
         };
@@ -507,6 +546,7 @@ impl Feeder {
             process,
             pipe,
             arrivals,
+            input,
             until_read,
             shape: first.shape,
             late_sound,
@@ -536,6 +576,7 @@ fn write_fresh(
     queued: Receiver<Queued>,
     mut stdin: ChildStdin,
     arrivals: &Mutex<Arrivals>,
+    input: &Mutex<Input>,
     operator: &Operator,
 ) -> io::Result<()> {
     let mut is_dropping = false;
@@ -550,7 +591,9 @@ fn write_fresh(
         } else if start.is_some() && now - came < RESUME_AGE {
             is_dropping = false;
         }
-        if !is_dropping {
+        if is_dropping {
+            input.lock().pictures.clear();
+        } else {
             frames.into_iter().for_each(|frame| arrivals.lock().on_input(came, frame));
             if let Some(due) = heard.filter(|_| is_still) {
                 arrivals.lock().on_lone_sound(came, due);

@@ -110,8 +110,8 @@ impl Ffmpeg {
         Self::start(options, stdin, rungs.is_empty(), operator)
     }
 
-    /// One that reads a pipe, and encodes only the sound that `options` name.
-    pub fn spawn_for_sound(
+    /// One that reads a pipe, and encodes only the sound or the pictures that `options` name.
+    pub fn spawn_beside_ladder(
         options: &str,
         operator: &Operator,
     ) -> Result<(ChildStdin, Self), IngestError> {
