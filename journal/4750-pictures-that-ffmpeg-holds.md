@@ -25,6 +25,15 @@ The ladder's own goes on with the sound. Its pictures are taken again from its n
 
 Each is one run of real programs, on a machine with twice as much work as cores.
 
-RESULTS
+| Pictures that a viewer missed, of 150 that mix motion and slides | Before | Now |
+|---|---|---|
+| H.264 in open groups | 12 | 0 |
+| H.264 with intra refresh | 12 | 0 |
+| H.265 | 8 | 0 |
+| Interlaced MPEG-2 with B-frames | 7 | 0 |
+| H.264 with no sound | 0 | 0 |
+
+Through three rungs, by RTMP and UDP, with and without B-frames, every rung and viewer had all 147 pictures, and 750 or 751 of 751 frames of sound. None of 20 viewers who climbed meanwhile missed a picture.
+In a still of 16 s, keyframes were 2.1 s apart where they had been 16.6, and a viewer who came in its middle heard 12.5 s where it had heard 2.6.
 
 **The cost.** A slide is later than motion by 0.55 s and one short run of ffmpeg. A silent feed that comes in bursts over 0.55 s apart gets such runs too, and the keyframes that they begin with.

@@ -146,6 +146,7 @@ impl<'w> Configs<'w> {
             // A page is never told its own address.
             local: if world.is_tab(host) { (Ipv4Addr::UNSPECIFIED, 0).into() } else { local },
             player_buffer: PLAYER_BUFFER * world.is_tab(host).into(),
+            wall_clock: None,
             max_upload: world.relay_cap(host),
             ticket: self.ticket(host),
             seed,

@@ -10,5 +10,5 @@ mod opener;
 mod screen;
 
 pub use display::Display;
-pub use opener::{Opener, instant};
+pub use opener::{Opener, instant, wall_clock};
 pub use screen::{Screen, keep};

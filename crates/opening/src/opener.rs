@@ -6,7 +6,7 @@ use std::rc::Rc;
 use swarmcast_proto::edge::FETCH_TIMEOUT;
 use swarmcast_proto::edge::head_start::PageFetch;
 use swarmcast_proto::wire::TimeNonce;
-use swarmcast_proto::{Instant, Opening, StreamUrl};
+use swarmcast_proto::{Instant, Opening, StreamUrl, WallClock};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::{Display, Screen};
@@ -25,6 +25,19 @@ pub fn instant(millis: f64) -> Instant {
 }
 
 #[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = Date, js_name = now)]
+    fn unix_millis() -> f64;
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn workers_millis() -> f64;
+}
+
+/// The browser's wall clock.
+pub fn wall_clock() -> WallClock {
+    WallClock { unix_s: (unix_millis() / 1e3) as u64, at: instant(workers_millis()) }
+}
+
+#[wasm_bindgen]
 impl Opener {
     /// See [`Opening::new`] and [`Opening::use_ticket`]. There is none for a bad link.
     pub fn begin(
@@ -37,7 +50,8 @@ impl Opener {
         display: Display,
     ) -> Option<Opener> {
         let (stream, nonce) = (StreamUrl::key_of(link)?, TimeNonce(nonce.try_into().ok()?));
-        let mut opening = Opening::new(stream, instant(asked), instant(began), nonce);
+        let mut opening = Opening::new(stream, instant(asked), instant(began), nonce)
+            .with_wall_clock(wall_clock());
         if let Some(ticket) = StreamUrl::ticket_of(link) {
             opening.use_ticket(ticket, secret.try_into().ok()?, is_separate);
         }

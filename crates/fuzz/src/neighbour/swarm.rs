@@ -43,6 +43,7 @@ pub fn viewer_config(node: usize, start: u8, http: HttpSources) -> ViewerConfig 
         trackers: Vec::new(),
         local: address(node),
         player_buffer: TimeDelta::ZERO,
+        wall_clock: None,
         ticket: None,
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),

@@ -47,6 +47,7 @@ pub fn run(options: Options) -> Result<(), Box<dyn Error>> {
         trackers: Vec::new(),
         local: socket.local_addr()?,
         player_buffer: TimeDelta::ZERO,
+        wall_clock: None,
         max_upload: None,
         http: HttpSources::None,
         ticket: link.ticket,

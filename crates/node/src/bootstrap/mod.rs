@@ -8,14 +8,14 @@ mod tracker_names;
 
 use std::net::{Ipv6Addr, SocketAddr};
 
-use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig};
+use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig, WallClock};
 
 pub use self::dns_refresh::{DnsRefresh, OriginNames};
 pub use self::dual_stack::Routes;
 pub use self::error::BootstrapError;
 use self::resolve::resolve_origins;
 pub use self::resolve::{is_private, nowhere, resolve};
-use crate::{Udp, any_port_like, fresh_seed, local_ip_towards};
+use crate::{Udp, any_port_like, clock, fresh_seed, local_ip_towards};
 
 /// Finds the swarm and opens a socket to it.
 pub fn prepare(
@@ -64,6 +64,7 @@ pub fn prepare(
         trackers: link.trackers.iter().filter_map(find).collect(),
         local,
         player_buffer: TimeDelta::ZERO,
+        wall_clock: Some(WallClock { unix_s: clock::wall().as_secs(), at: clock::now() }),
         max_upload,
         http: Default::default(),
         ticket: link.ticket.clone(),

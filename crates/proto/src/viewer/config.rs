@@ -3,7 +3,16 @@
 use std::net::SocketAddr;
 
 use crate::edge::HttpSources;
-use crate::{Params, Profile, Rate, StreamKey, Ticket, TimeDelta};
+use crate::{Instant, Params, Profile, Rate, StreamKey, Ticket, TimeDelta};
+
+/// A wall clock, set beside the clock that the core is driven by.
+#[derive(Clone, Copy, Debug)]
+pub struct WallClock {
+    /// What it read, in seconds since 1970.
+    pub unix_s: u64,
+    /// When it did.
+    pub at: Instant,
+}
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
 /// Its seed is a secret, so it cannot be printed.
@@ -24,6 +33,8 @@ pub struct ViewerConfig {
     /// How long the player holds video before it shows it. This is taken off the delay bound that
     /// the origin signs.
     pub player_buffer: TimeDelta,
+    /// This machine's own, if it has one. It may be wrong by any amount.
+    pub wall_clock: Option<WallClock>,
     /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
     pub max_upload: Option<Rate>,
     /// For a paid stream, or a relay.

@@ -254,6 +254,7 @@ impl Core {
             trackers: plan.addresses.trackers.iter().copied().map(SocketAddr::V4).collect(),
             local: (Ipv4Addr::UNSPECIFIED, 0).into(),
             player_buffer: PLAYER_BUFFER,
+            wall_clock: None,
             max_upload: None,
             ticket: plan.ticket_for(&owner.ip.to_string()),
             http: plan.addresses.edge.map_or(HttpSources::Origin, |_| HttpSources::Edge),

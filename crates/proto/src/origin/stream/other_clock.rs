@@ -35,6 +35,12 @@ const FAST_CLOCK: f64 = 0.02;
 const LONGEST_STRIDE: TimeDelta = TimeDelta::millis(200);
 /// ...and until they have gained nothing for this long. A thin link gains only between keyframes.
 const SETTLING: TimeDelta = TimeDelta::secs(2);
+/// They are treated as one as soon as this many have gained, which jitter seldom does...
+const SUSPECT_READINGS: u32 = 3;
+/// ...and this much in all. A mistake costs little...
+const SUSPECT_GAIN: TimeDelta = TimeDelta::millis(10);
+/// ...since it ends once none has gained for this long. See journal 4751.
+const SUSPICION: TimeDelta = TimeDelta::millis(300);
 /// An encoder may begin with what it made while it connected.
 const WARM_UP: TimeDelta = TimeDelta::secs(5);
 /// A clock that has gained from its start for this long runs fast, until it has kept level for as long.
@@ -63,6 +69,9 @@ struct Readings {
     /// What the readings have lately gained on the best before them, and since when.
     gain: TimeDelta,
     gaining_since: Instant,
+    /// How many of them have gained since then, and when the last of those came.
+    gainers: u32,
+    last_gain: Instant,
     /// How much longer it must keep level before a gain is news. A stall does not cure a fast clock.
     habit: TimeDelta,
 }
@@ -82,12 +91,14 @@ impl OtherClock {
             shown_drift: 0.0,
             gain: TimeDelta::ZERO,
             gaining_since: now,
+            gainers: 0,
+            last_gain: now,
             habit: TimeDelta::ZERO,
         }))
     }
 
     /// Takes in a reading, in `micros` from any start. Returns whether it shows that our clock may
-    /// have stood still: it has leapt ahead, or has just been found to be part of a backlog.
+    /// have stood still: it has leapt ahead, or may be the beginning of a backlog.
     pub fn read(&mut self, now: Instant, micros: i64) -> bool {
         let is_same_clock = |it: &&mut Readings| {
             micros.wrapping_sub(it.latest).unsigned_abs() < LONGEST_STEP.as_micros() as u64
@@ -118,7 +129,8 @@ impl OtherClock {
 
     /// Whether the readings of a backlog are still coming.
     pub fn is_racing(&self, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|it| it.gain >= BACKLOG_GAIN && now - it.came < SETTLING)
+        let is_gaining = |it: &&Readings| it.gain >= BACKLOG_GAIN || it.is_backlog();
+        self.0.as_ref().filter(is_gaining).is_some_and(|it| now - it.came < SETTLING)
     }
 }
 
@@ -134,6 +146,7 @@ impl Readings {
         let step = TimeDelta::micros(micros.wrapping_sub(self.latest));
         let expected = self.made + step + step.scaled(self.drift());
         let (early_by, elapsed) = ((expected - now).max(TimeDelta::ZERO), now - self.came);
+        let was_backlog = self.is_backlog();
         let last_date = self.date.min(self.came);
         (self.latest, self.came, self.made) = (micros, now, expected.min(now));
         if now - self.made <= PROMPT {
@@ -145,11 +158,10 @@ impl Readings {
         let weight = step.min(LATENESS_SPAN).as_secs_f64() / LATENESS_SPAN.as_secs_f64();
         self.mean_lateness += (lag.min(JITTER) - self.mean_lateness).scaled(weight);
 
-        let was_backlog = self.is_backlog();
         let left = self.gain - elapsed.scaled(FAST_CLOCK);
         let has_settled = left <= TimeDelta::ZERO || (left..=self.gain).contains(&BACKLOG_GAIN);
         if has_settled {
-            self.gaining_since = now;
+            (self.gaining_since, self.gainers) = (now, 0);
             self.habit = (self.habit - elapsed.min(SETTLING)).max(TimeDelta::ZERO);
         }
         let gain = if has_settled { TimeDelta::ZERO } else { left } + early_by.min(LONGEST_STRIDE);
@@ -157,6 +169,9 @@ impl Readings {
         self.gain = if (self.gain..=gain).contains(&BACKLOG_GAIN) { most } else { gain.min(most) };
         if self.gain >= BACKLOG_GAIN && !self.is_backlog() && now - self.gaining_since >= HABIT {
             self.habit = HABIT;
+        }
+        if early_by > elapsed.scaled(FAST_CLOCK) {
+            (self.gainers, self.last_gain) = (self.gainers.saturating_add(1), now);
         }
         early_by >= LEAP || (self.is_backlog() && !was_backlog)
     }
@@ -186,12 +201,18 @@ impl Readings {
     fn is_backlog(&self) -> bool {
         let is_news =
             self.habit == TimeDelta::ZERO && self.gaining_since - self.first_came >= WARM_UP;
-        self.gain >= BACKLOG_GAIN && is_news
+        let is_suspect = self.gainers >= SUSPECT_READINGS
+            && self.gain >= SUSPECT_GAIN
+            && self.came - self.last_gain < SUSPICION;
+        (self.gain >= BACKLOG_GAIN || is_suspect) && is_news
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
     use super::*;
     use crate::fixtures::at;
 
@@ -284,6 +305,24 @@ mod tests {
         assert!(!is_reported(made().map(|it| (it, it / 6_000 * 6_000))), "in fragments");
         assert!(!is_reported(made().map(|it| (it, (it - 4_000).max(it / 100)))), "at its start");
         assert!(is_reported(made().map(|it| (it, it.min(9_000 + it / 100)))));
+    }
+
+    #[test]
+    fn a_slow_backlog_is_reported_within_a_few_frames_and_jitter_hardly_ever() {
+        for percent in [110, 120, 200] {
+            let came = |made: i64| made.min(9_000 + (made - 9_000) * 100 / percent);
+            assert!(is_reported((0..=9_160).step_by(40).map(|it| (it, came(it)))), "{percent}%");
+        }
+        for (jitter_ms, most_reports) in [(5, 0), (35, 5), (150, 30)] {
+            let (mut clock, mut rng) = (OtherClock::default(), ChaCha8Rng::seed_from_u64(1));
+            let mut came = 0;
+            let reports = (0..3_600_000).step_by(40).filter(|made| {
+                came = (made + rng.random_range(0..jitter_ms)).max(came);
+                clock.read(at(came), made * 1_000)
+            });
+            let reports = reports.count();
+            assert!(reports <= most_reports, "{reports} in an hour, with {jitter_ms} ms");
+        }
     }
 
     #[test]

@@ -73,7 +73,7 @@ impl Host {
             home: HomePrefixes::default(),
             nat: NatDetector::new(config.local),
             filter_test,
-            clock: ClockSync::default(),
+            clock: ClockSync::new(config.wall_clock),
             relayed_time: None,
             trackers: TrackerClient::new(config, rng),
             latest_epoch: LatestEpoch::default(),

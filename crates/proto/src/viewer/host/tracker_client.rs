@@ -425,6 +425,7 @@ mod tests {
             trackers: vec![tracker],
             local,
             player_buffer: TimeDelta::ZERO,
+            wall_clock: None,
             max_upload: None,
             ticket: None,
             http: HttpSources::Edge,

@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 
 use self::caller::Caller;
 use self::objects::Objects;
+use super::config::WallClock;
 use super::edge::PageSupply;
 use super::event::Event;
 use super::host::clock_sync::ClockSync;
@@ -71,6 +72,11 @@ impl Opening {
             time_base: None,
             events: VecDeque::new(),
         }
+    }
+
+    /// Gives the browser's own, before any datagram. See [`ViewerConfig::wall_clock`](crate::ViewerConfig).
+    pub fn with_wall_clock(self, wall_clock: WallClock) -> Self {
+        Self { clock: ClockSync::new(Some(wall_clock)), ..self }
     }
 
     /// The page has asked for no lease, since it has a `ticket` to exchange first. Its pass will be

@@ -15,6 +15,7 @@ pub(super) fn config() -> ViewerConfig {
         trackers: vec![],
         local: address(2),
         player_buffer: TimeDelta::ZERO,
+        wall_clock: None,
         max_upload: None,
         ticket: None,
         seed: [1; 32],

@@ -330,12 +330,14 @@ impl Dater {
             return;
         };
         let gain = tracks().map(|it| it.gain).max().unwrap_or_default();
+        let sound_gain = self.sounds.values().map(|it| it.gain).max();
         let is_draining = |it: &Track| it.clock.is_racing(now) && it.clock.backlog_date().is_none();
         let is_draining =
             self.picture.iter().any(is_draining) && self.sounds.values().any(is_draining);
         let table = &mut *self.dates.0.lock();
         let Some((opening, from)) = &mut table.opening else { return };
-        let (older_by, from) = (opening.read(now, Reading { gain, lag, is_draining }), *from);
+        let (older_by, from) =
+            (opening.read(now, Reading { gain, sound_gain, lag, is_draining }), *from);
         if older_by > TimeDelta::ZERO {
             // What is too old to date would pass for a stream of a huge rate.
             self.has_leapt |=

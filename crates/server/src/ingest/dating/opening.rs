@@ -15,6 +15,12 @@ const MOST_PATIENCE: TimeDelta = TimeDelta::secs(2);
 const FASTEST_CLOCK: f64 = 0.22;
 /// ...and this, which is the jitter of a frame or so.
 const TOLERANCE: TimeDelta = TimeDelta::millis(60);
+/// No clock of sound runs fast, so while that gains too, a surge is any gain beyond this share...
+const FASTEST_SOUND: f64 = 0.02;
+/// ...and this. Jitter that beats it only makes the source wait a little longer. See journal 4751.
+const SOUND_TOLERANCE: TimeDelta = TimeDelta::millis(10);
+/// Sound comes in runs, so it may show this much less gain than the picture that it keeps up with.
+const SOUND_RUN: TimeDelta = TimeDelta::millis(200);
 /// A reading that is this much later than its best is of a link that has stalled, and shows nothing.
 const STALL: TimeDelta = TimeDelta::millis(300);
 /// A surge that begins after this is news of our own clock, which `OtherClock` deals with.
@@ -25,6 +31,8 @@ const LENGTH: TimeDelta = TimeDelta::secs(5);
 pub struct Reading {
     /// All that they have gained on our clock.
     pub gain: TimeDelta,
+    /// The same for its sound alone, if it has any.
+    pub sound_gain: Option<TimeDelta>,
     pub lag: TimeDelta,
     /// Picture and sound have both been gaining from the start, however slowly. No clock of sound runs so fast.
     pub is_draining: bool,
@@ -68,15 +76,20 @@ impl Opening {
     }
 
     /// Returns how much older than it seemed all the source's earlier video has turned out to be.
-    pub fn read(&mut self, now: Instant, Reading { gain, lag, is_draining }: Reading) -> TimeDelta {
+    pub fn read(&mut self, now: Instant, reading: Reading) -> TimeDelta {
+        let Reading { gain, sound_gain, lag, is_draining } = reading;
         let gain = gain.max(self.gain);
         let mut older_by = gain - std::mem::replace(&mut self.gain, gain);
         self.least_lag = self.least_lag.min(lag);
         let made_up = gain + (self.known_lag - self.least_lag).max(TimeDelta::ZERO);
         let is_early = now - self.began < LENGTH;
-        let is_surge =
-            made_up - self.surged_to > (now - self.surged).scaled(FASTEST_CLOCK) + TOLERANCE;
-        if (is_surge && (is_early || now < self.unsure_until)) || (is_draining && !is_early) {
+        let is_waiting = now < self.unsure_until;
+        let (share, tolerance) = match sound_gain {
+            Some(it) if is_waiting && it + SOUND_RUN >= gain => (FASTEST_SOUND, SOUND_TOLERANCE),
+            _ => (FASTEST_CLOCK, TOLERANCE),
+        };
+        let is_surge = made_up - self.surged_to > (now - self.surged).scaled(share) + tolerance;
+        if (is_surge && (is_early || is_waiting)) || (is_draining && !is_early) {
             (self.surged, self.surged_to, self.unsure_until) = (now, made_up, now + MOST_PATIENCE);
             // Viewers must skip in any case. Any who began within the backlog would stay that far behind.
             older_by =

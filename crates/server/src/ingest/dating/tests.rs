@@ -339,17 +339,41 @@ fn a_backlog_that_drains_slowly_is_known_by_its_sound_within_seconds() {
     }
 }
 
+/// How many pictures are let through of a backlog that comes at this `percent` of real time, with sound in
+/// runs of `sound_ms`, and each read late by up to `jitter_ms`.
+fn let_through(percent: i64, sound_ms: i64, jitter_ms: i64) -> usize {
+    let mut dater = dater();
+    let is_sure = |stamp: &i64| {
+        let now = at(stamp * 100 / percent + stamp * 7_919 % 997 % (jitter_ms + 1));
+        let sound = if stamp % sound_ms == 0 { frame(SOUND_PID, *stamp) } else { Vec::new() };
+        let came = dater.read(now, now, &[picture(*stamp), sound].concat());
+        dater.dates.is_sure(now, came) && now - dater.dates.of(came) < too_old(MAX_DELAY)
+    };
+    (0..60_000).step_by(40).filter(is_sure).count()
+}
+
+#[test]
+fn nor_is_the_start_of_a_backlog_that_drains_slowly_played() {
+    for (percent, sound_ms, jitter_ms) in
+        [(105, 40, 0), (115, 40, 0), (115, 320, 20), (130, 320, 30)]
+    {
+        assert_eq!(let_through(percent, sound_ms, jitter_ms), 0, "{percent}%");
+    }
+}
+
+#[test]
+fn jitter_makes_a_source_that_keeps_level_wait_under_a_second() {
+    for jitter_ms in [5, 20, 35] {
+        assert!(let_through(100, 320, jitter_ms) > 1_500 - 25, "{jitter_ms} ms");
+    }
+}
+
 #[test]
 #[should_panic = "known issue"]
-fn nor_is_the_start_of_a_backlog_that_drains_slowly_played() {
-    let (mut dater, mut let_through) = (dater(), 0);
-    for stamp in (0..60_000).step_by(40) {
-        let now = at(stamp * 100 / 115);
-        let came = dater.read(now, now, &[picture(stamp), frame(SOUND_PID, stamp)].concat());
-        let_through += i64::from(dater.dates.is_sure(now, came));
-    }
-    assert!(let_through * 40 * 100 / 115 <= 5_000, "{let_through} pictures");
-    assert_eq!(let_through, 0, "known issue: its sound shows the gain too late");
+fn nor_is_that_of_one_whose_gain_is_within_the_jitter_of_a_healthy_source() {
+    let let_through = let_through(103, 40, 0);
+    assert!(let_through < 1_500, "{let_through} pictures");
+    assert_eq!(let_through, 0, "known issue: it gains only 12 ms while it is waited for");
 }
 
 #[test]
