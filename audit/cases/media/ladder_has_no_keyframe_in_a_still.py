@@ -31,11 +31,12 @@ def trial(name, then):
         together(viewer=come, encoder=lambda: publish_rtmp(show, flv_tags(clip)))
         show.stop(6)
         rungs = [show.export(f"{nth}.ts", "--rendition", str(nth)) for nth in range(2)]
-        keys = [[float(it["pts_time"]) for it in probe(rung, "packet=pts_time,flags") if "K" in it["flags"]] for rung in rungs]
+        packets = [probe(rung, "packet=pts_time,flags") for rung in rungs]
+        keys = [[float(it["pts_time"]) for it in rung if "K" in it["flags"]] for rung in packets]
         longest = max(b - a for rung in keys for a, b in itertools.pairwise(rung))
         heard = len(times(show.output, "a:0")) * 1024 / 48_000
         seen = [number(it) for it in thumbnails(show.output)]
-        print(f"{name}: keyframes are up to {longest:.1f} s apart; the viewer heard {heard:.1f} s, from picture {seen[:1]}")
+        print(f"{name}: keyframes up to {longest:.1f} s apart; the viewer heard {heard:.1f} s from picture {seen[:1]}")
         return longest < 3 and heard > 8 and seen == sorted(seen) and (not then or seen[0] == 89)
 
     return run
