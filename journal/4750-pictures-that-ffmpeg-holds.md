@@ -35,5 +35,6 @@ Each is one run of real programs, on a machine with twice as much work as cores.
 
 Through three rungs, by RTMP and UDP, with and without B-frames, every rung and viewer had all 147 pictures, and 750 or 751 of 751 frames of sound. None of 20 viewers who climbed meanwhile missed a picture.
 In a still of 16 s, keyframes were 2.1 s apart where they had been 16.6, and a viewer who came in its middle heard 12.5 s where it had heard 2.6.
+The climbing viewers, the five kinds of input and the input of only slides did as well with ffmpeg 7.1.1, and no rung began late.
 
 **The cost.** A slide is later than motion by 0.55 s and one short run of ffmpeg. A silent feed that comes in bursts over 0.55 s apart gets such runs too, and the keyframes that they begin with.
