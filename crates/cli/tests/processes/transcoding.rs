@@ -413,7 +413,7 @@ fn through_ladder(rig: &Rig, options: &str, pictures: usize) -> Vec<u8> {
 }
 
 #[test]
-fn a_ladder_refuses_slides_from_a_pipe_and_encodes_them_from_a_file() {
+fn a_ladder_encodes_slides_from_a_file_and_from_a_pipe() {
     let rig = Rig::new();
     record(&rig, &format!("-t 5 -vf fps=1 {H264} -c:a aac"), "slides.ts");
     let mut origin = rig.spawn(&format!("{ORIGIN} --input slides.ts --ladder 90p:300kbit"));
@@ -421,8 +421,9 @@ fn a_ladder_refuses_slides_from_a_pipe_and_encodes_them_from_a_file() {
     assert_eq!(frames_in(&rig.output_of("export data"), PICTURE), 5);
     let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --ladder 90p:300kbit");
     let slides = fs::read(rig.path("slides.ts")).unwrap();
-    let _ = origin.child.stdin.take().unwrap().write_all(&slides);
-    origin.fails_with("repeat each slide");
+    origin.child.stdin.take().unwrap().write_all(&slides).unwrap();
+    origin.succeeds();
+    assert_eq!(frames_in(&rig.output_of("export data --rendition 0"), PICTURE), 10);
 }
 
 #[test]
