@@ -42,6 +42,7 @@ pub mod objects;
 mod packager;
 mod picture_digests;
 mod picture_reader;
+mod recent_pictures;
 mod remuxer;
 mod saved_reader;
 mod shape;
@@ -80,6 +81,7 @@ pub use mp4::{
 pub use novelty::NoveltyReader;
 pub use picture_digests::{DigestReader, PictureDigest};
 pub use picture_reader::{CodedPicture, PictureReader};
+pub use recent_pictures::{RecentPictures, Still};
 pub use remuxer::{Format, Output, Remuxer};
 pub use saved_reader::SavedReader;
 pub use shape::PictureShape;
