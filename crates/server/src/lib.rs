@@ -40,7 +40,7 @@ pub use ingest::{
 pub use recorder::{Progress, Recorder};
 pub use seal::Seal;
 pub use server::{
-    Change, ClockFile, DeclaredRate, Event, PartnerSnapshot, PartnerWatch, Pipeline,
-    PipelineSnapshot, Server, ServerError, SharedBudget, Snapshot,
+    CatchUpServer, Change, ClockFile, CopyStatus, DeclaredRate, Event, PartnerSnapshot,
+    PartnerWatch, Pipeline, PipelineSnapshot, Server, ServerError, SharedBudget, Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use swarmcast_proto::{Generation, GenerationId, Instant, Origin, TimeDelta};
 
 use crate::clock;
-use crate::log::{Log, LogError};
+use crate::log::{CopyThread, Log, LogError};
 
 /// Generations that may await the disk at once: 10 MB at most.
 const BACKLOG: usize = 256;
@@ -33,6 +33,8 @@ pub struct Recorder {
     /// Each with when it was handed to the disk.
     unconfirmed: VecDeque<(Generation, Instant)>,
     thread: Option<JoinHandle<()>>,
+    /// If the origin has a partner.
+    copy: Option<CopyThread>,
 }
 
 impl Recorder {
@@ -40,12 +42,14 @@ impl Recorder {
     pub fn start(log: Log, waker: Waker) -> Self {
         let (to_disk, generations) = mpsc::channel();
         let (confirm, from_disk) = mpsc::channel();
+        let copy = log.copy_disk().map(|disk| CopyThread::start(disk, waker.clone()));
         let thread = thread::spawn(move || record(log, &generations, &confirm, &waker));
         Self {
             to_disk: Some(to_disk),
             from_disk,
             unconfirmed: VecDeque::new(),
             thread: Some(thread),
+            copy,
         }
     }
 
@@ -74,6 +78,9 @@ impl Recorder {
             self.unconfirmed.push_back((generation.clone(), clock::now()));
             // If the thread has gone, the next exchange finds the reason.
             let _ = self.to_disk.as_ref().map(|disk| disk.send(generation));
+        }
+        if let Some((disk, copier)) = self.copy.as_ref().zip(origin.copier_mut()) {
+            disk.exchange(copier);
         }
         Ok(())
     }
@@ -108,6 +115,8 @@ impl Recorder {
 
 impl Drop for Recorder {
     fn drop(&mut self) {
+        // The log holds the folder's lock, so it must be the last to close.
+        self.copy = None;
         self.to_disk = None;
         let _ = self.thread.take().map(JoinHandle::join);
     }

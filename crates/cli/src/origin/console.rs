@@ -83,6 +83,7 @@ impl Console {
             self.update(server);
             if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
+        tell_events(server, &self.status);
         let snapshot = server.snapshot();
         self.readings.count(&snapshot, TimeDelta::ZERO);
         self.status.note(summary(&snapshot));
@@ -113,7 +114,7 @@ impl Console {
             if self.reporter.is_due() {
                 self.report(&Sample::default(), &server.replay_snapshot());
             }
-            std::thread::sleep(std::time::Duration::from_millis(100));
+            server.keep_copying(swarmcast_node::clock::now() + TimeDelta::millis(100))?;
         }
         Ok(())
     }

@@ -241,6 +241,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         &status,
     )?;
     objects.status.is_standby = is_standby;
+    args.standby.await_backfill(&objects.past);
     let rewind = args.rewind_setup(&key, socket.egress());
     let rewind = rewind
         .map(|it| it.open(key.clone(), None, (&args.data, objects.past.clone()), tickets.clone()));
@@ -292,6 +293,9 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
 
 pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {
     let mut log = Log::open(folder, &key.stream(), args.retention_bytes())?;
+    if args.standby.other().is_some() {
+        log.pair_as(args.standby.is_standby());
+    }
     if let Some(window) = args.rewind {
         log.spare_window(std::time::Duration::from_secs_f64(window.as_secs_f64()));
     }

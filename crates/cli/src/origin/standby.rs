@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::{Partner, TakeoverCause};
+use swarmcast_server::log::{Past, PastWatch};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_server::{PartnerSnapshot, PartnerWatch, Snapshot};
 
@@ -40,6 +41,11 @@ impl Args {
         }
     }
 
+    /// A folder that has a partner is behind until that has been heard, or has failed to be.
+    pub fn await_backfill(&self, past: &PastWatch) {
+        self.other().inspect(|_| past.set(Past::Behind));
+    }
+
     /// Looks the partner up. Either may start first, so its name need not exist yet.
     pub fn find(&self, bound: SocketAddr) -> Option<(Partner, PartnerWatch)> {
         let name = self.other()?;
@@ -60,12 +66,25 @@ pub fn why(cause: Option<TakeoverCause>) -> &'static str {
 }
 
 pub fn read(snapshot: &Snapshot, reading: &mut Reading) {
-    let Some(PartnerSnapshot { ref name, is_heard, .. }) = snapshot.partner else { return };
+    let Some(PartnerSnapshot { ref name, is_heard, copy, .. }) = snapshot.partner else { return };
     let flag = |name, help, is_set: bool| Figure::new(name, help, f64::from(u8::from(is_set)));
     reading.figures.extend([
         flag("origin_active", "1 if this is the origin that broadcasts", snapshot.is_active),
         flag("partner_heard", "1 if the other origin's heartbeats arrive", is_heard),
+        flag(
+            "folders_level",
+            "1 if each origin's folder has all that the other's has",
+            copy.is_level,
+        ),
     ]);
+    reading.warnings.extend(copy.lacks_room.then(|| {
+        Warning {
+        code: "not_copied",
+        text: "What only the other origin has recorded is not being copied here, because the disk \
+               for --data is nearly full or is failing."
+            .into(),
+    }
+    }));
     reading.warnings.extend((!is_heard).then(|| Warning {
         code: "no_partner",
         text: format!(

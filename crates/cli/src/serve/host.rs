@@ -12,8 +12,8 @@ use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
 use swarmcast_proto::{StreamUrl, TicketPolicy};
 use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Page, Site};
-use swarmcast_server::log::create_durably;
-use swarmcast_server::{Change, EncoderDirectory, Encoders, SharedBudget, key_file};
+use swarmcast_server::log::{DataFolder, PastWatch, create_durably};
+use swarmcast_server::{CatchUpServer, Change, EncoderDirectory, Encoders, SharedBudget, key_file};
 
 use super::Args;
 use super::catalogue::{Record, StreamId};
@@ -22,7 +22,7 @@ use super::settings::Settings;
 use super::store::Store;
 use super::worker::{Changes, Order, Report, Worker};
 use crate::bill::Ledger;
-use crate::origin::rewind;
+use crate::origin::{self, rewind};
 use crate::{link_file, log};
 
 pub struct Host {
@@ -98,6 +98,7 @@ impl Host {
         site.status = self.objects.status.sibling(link);
         site.status.serves_hls = self.args.server.edge.hls;
         let objects = site.objects.insert(self.objects.sibling(site.status.clone()));
+        self.args.server.standby.await_backfill(&objects.past);
         objects.hls = site.status.serves_hls.then(|| {
             let admission = HlsAuthority::of(&self.secret.server_key());
             Hls::new(
@@ -121,10 +122,10 @@ impl Host {
         site
     }
 
-    /// A stream that ended while this server was away has no folder here, for the copy of its replay.
+    /// A stream that ended while this server was away has no folder here, for the copy of its recording.
     pub fn prepare_for_replay(&self, id: &StreamId, settings: &Settings) -> Result<()> {
         let folder = self.store.folder(id);
-        if folder.path().exists() || self.rewind.as_ref().is_none_or(|it| it.partner.is_none()) {
+        if folder.path().exists() || self.args.server.standby.other().is_none() {
             return Ok(());
         }
         folder.create()?;
@@ -177,6 +178,41 @@ impl Host {
         })?;
         self.encoders.insert(&id.name, &self.secret.input_key(id), encoders.clone());
         Ok(Running { orders, waker, encoders, thread, folder: Some(self.store.folder_of(id)) })
+    }
+
+    /// Has a thread level the folder of a stream that is over with the other server's, until it is stopped.
+    pub fn start_catch_up(
+        &self,
+        id: &StreamId,
+        past: PastWatch,
+        report: Arc<Mutex<Report>>,
+    ) -> Result<Running> {
+        let (key, folder) = (self.secret.stream_key(id), self.store.folder_of(id));
+        let mut socket = self.port.lock().share(StreamTag::of(&key.stream()), 0)?;
+        let (waker, (orders, to_obey)) = (socket.beneath().waker(), mpsc::channel());
+        let (args, budget) = (self.args.clone(), self.budget.clone());
+        let thread = thread::Builder::new().name(id.name.clone()).spawn(move || {
+            ensure!(link_file::path(&folder).exists(), "its folder has gone");
+            let log = origin::open_log(&args.server, DataFolder::lock(&folder)?, &key)?;
+            let found = args.server.standby.find(socket.beneath().local_addr()?);
+            let partner = found.expect("only one of a pair catches up").0.address;
+            let mut server = CatchUpServer::new((log, past), &key, (socket, partner), &budget)?;
+            let mut sent = 0;
+            while !to_obey.try_iter().any(|it| matches!(it, Order::Stop)) {
+                let (copy, mut report) = (server.turn()?, report.lock());
+                report.copy = copy;
+                report.unbilled_bytes +=
+                    server.sent() - std::mem::replace(&mut sent, server.sent());
+            }
+            Ok(())
+        })?;
+        Ok(Running {
+            orders,
+            encoders: Encoders::waking(waker.clone()),
+            waker,
+            thread,
+            folder: None,
+        })
     }
 }
 

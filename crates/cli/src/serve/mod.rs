@@ -9,6 +9,7 @@ mod api;
 mod arrivals;
 mod body;
 mod catalogue;
+mod catch_up;
 mod challenge;
 mod deletions;
 mod description;
@@ -135,6 +136,7 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
     let withdrawn = move || withdrawals::gather(&data, &store);
     let mut trackers = TrackerWatch::start(&front.link.trackers, withdrawn)?;
     streams.apply(Change::TrackerPolicy(trackers.policy()))?;
+    streams.hears_partner = api.pair.as_ref().is_some_and(|it| it.is_heard());
     streams.update()?;
     let streams = api.streams.get_or_init(|| streams.into());
     api.host.get_or_init(|| host);

@@ -12,10 +12,12 @@ use swarmcast_node::{clock, tcp};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 use swarmcast_server::Change;
 use swarmcast_server::gateway::Site;
+use swarmcast_server::log::{Past, PastWatch};
 use swarmcast_server::monitor::{Reading, Warning};
 use swarmcast_server::rewind::Rewind;
 
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
+use super::catch_up::{CatchUps, Unlevel};
 use super::deletions::Deletions;
 use super::host::{Host, Running};
 use super::pages;
@@ -33,6 +35,8 @@ const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
 const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(15);
 /// The same while a match that is over still runs for its last viewers, since its summary looks final.
 const ENDING_SAVE_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// A copy goes on for this long after it was last wanted, so that both servers learn that it is done.
+const CATCH_UP_LINGER: TimeDelta = TimeDelta::secs(2);
 /// The file descriptors of a stream that is idle, and with room to spare those of one that runs.
 const IDLE_DESCRIPTORS: usize = 2;
 const RUNNING_DESCRIPTORS: usize = 24;
@@ -43,6 +47,13 @@ pub struct Stream {
     pub record: Record,
     site: Site,
     running: Option<Running>,
+    /// Once it is over: the thread that copies its folder, and when either server last wanted that.
+    catch_up: Option<Running>,
+    catch_up_wanted: Instant,
+    /// Its folder has been level with the other server's, and nothing has been recorded since.
+    is_level: bool,
+    /// A viewer has asked for its old video since then.
+    is_asked: bool,
     report: Arc<Mutex<Report>>,
     /// Why it last failed, and when.
     fault: Option<(String, Instant)>,
@@ -96,6 +107,41 @@ impl Stream {
         self.site.objects.as_ref()?.rewind()
     }
 
+    fn past(&self) -> &PastWatch {
+        &self.site.objects.as_ref().expect("a stream's site has objects").past
+    }
+
+    /// Has it run, or else copy its folder, for a while.
+    fn want(&mut self) {
+        self.order(Order::Run);
+        self.catch_up_wanted = clock::now();
+    }
+
+    fn tend_catch_up(&mut self, host: &Host, id: &StreamId) {
+        let Report { copy, is_live, .. } = *self.report.lock();
+        self.is_level = copy.is_level || (self.is_level && !is_live);
+        self.is_asked = !self.is_level && (self.is_asked || self.past().take_asked());
+        let mut outcome = self.catch_up.take_if(|it| it.is_finished()).map(Running::join);
+        if outcome.is_some() {
+            self.report.lock().copy = Default::default();
+        }
+        let is_wanted = clock::now() - self.catch_up_wanted < CATCH_UP_LINGER
+            && self.record.stage == Stage::Over
+            && self.running.is_none()
+            && self.fault().is_none();
+        match &self.catch_up {
+            Some(running) if !is_wanted => running.order(Order::Stop),
+            None if is_wanted && outcome.is_none() => {
+                let started = host.start_catch_up(id, self.past().clone(), self.report.clone());
+                outcome = Some(started.map(|it| self.catch_up = Some(it)));
+            }
+            _ => {}
+        }
+        if let Some(Err(error)) = outcome {
+            self.fail(id, &error.context("its folder cannot be copied"));
+        }
+    }
+
     fn order(&self, order: Order) {
         if let Some(running) = &self.running {
             running.order(order);
@@ -140,9 +186,10 @@ impl Stream {
     }
 
     fn renew_site(&mut self, host: &Host, id: &StreamId) {
-        let old = self.rewind().cloned();
+        let (old, past) = (self.rewind().cloned(), self.past().peek());
         self.replay_bill = IdleBill::default();
         (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
+        self.past().set(past);
         self.rewind().zip(old).inspect(|(new, old)| new.take_ticket_count(old));
     }
 
@@ -160,7 +207,7 @@ impl Stream {
         }
         let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
         if let Some(outcome) = &outcome {
-            *self.report.lock() = Report::default();
+            (*self.report.lock(), self.is_level) = (Report::default(), false);
             self.renew_site(host, id);
             outcome.as_ref().err().inspect(|error| self.fail(id, error));
         }
@@ -180,7 +227,9 @@ impl Stream {
         if hls.is_some_and(|it| it.take_want()) {
             self.order(Order::Run);
         }
-        let step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats));
+        self.tend_catch_up(host, id);
+        let mut step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats));
+        step.sent_bytes += std::mem::take(&mut self.report.lock().unbilled_bytes);
         match &self.running {
             _ if step == Summary::default() => {}
             Some(running) => running.order(Order::Bill),
@@ -249,6 +298,7 @@ pub struct Streams {
     /// The streams of which only a status is served.
     removed: BTreeSet<StreamId>,
     deletions: Deletions,
+    catch_ups: CatchUps,
     front_page: String,
     saved: Instant,
     pub hears_partner: bool,
@@ -260,6 +310,7 @@ impl Streams {
         let (all, followed, changes, removed, front_page) = Default::default();
         Self {
             deletions: Deletions::start(host.store.clone(), host.secret, host.side()),
+            catch_ups: CatchUps::default(),
             host,
             all,
             followed,
@@ -305,7 +356,10 @@ impl Streams {
                 has_new_site |= stream.show(host, id, *hears_partner)?;
             }
         }
-        all.retain(|_, stream| stream.record.stage < Stage::Removed || stream.running.is_some());
+        all.retain(|_, it| {
+            it.record.stage < Stage::Removed || it.running.is_some() || it.catch_up.is_some()
+        });
+        self.catch_up();
         if has_changed || must_save {
             self.delete_recordings(&catalogue);
             self.show_removed(&catalogue);
@@ -323,6 +377,35 @@ impl Streams {
             self.save_summaries();
         }
         Ok(self.show_front_page()?)
+    }
+
+    /// Takes turns at the folders that may not be level with the other server's.
+    fn catch_up(&mut self) {
+        let unlevel = self.all.iter().filter(|(_, it)| {
+            self.hears_partner
+                && !it.is_level
+                && it.record.stage < Stage::Removed
+                && it.summary().has_begun()
+        });
+        let unlevel = unlevel.map(|(id, it)| Unlevel {
+            id,
+            copy: it.report.lock().copy,
+            is_asked: it.is_asked,
+        });
+        self.catch_ups.update(clock::now(), &Vec::from_iter(unlevel));
+        for (id, stream) in &mut self.all {
+            if self.catch_ups.is_chosen(id) {
+                stream.want();
+            } else if stream.past().peek() == Past::Behind
+                && stream.catch_up.is_none()
+                && stream.report.lock().reading.is_none()
+                && (!self.hears_partner
+                    || self.catch_ups.is_resting(id)
+                    || !stream.summary().has_begun())
+            {
+                stream.past().set(Past::Partial);
+            }
+        }
     }
 
     fn descriptors(&self) -> usize {
@@ -357,6 +440,10 @@ impl Streams {
                     record,
                     site,
                     running: None,
+                    catch_up: None,
+                    catch_up_wanted: Instant::LONG_AGO,
+                    is_level: false,
+                    is_asked: false,
                     report,
                     fault: None,
                     shown: None,
@@ -446,9 +533,11 @@ impl Streams {
         Ok(())
     }
 
-    /// The names of those that have encoders or viewers here.
+    /// The names of those that have encoders or viewers here, or whose turn it is to be copied.
     pub fn wanted(&self) -> BTreeSet<String> {
-        let wanted = self.listed().filter(|(_, stream)| stream.report.lock().is_wanted);
+        let wanted = self
+            .listed()
+            .filter(|(id, it)| it.report.lock().is_wanted || self.catch_ups.is_chosen(id));
         wanted.map(|(id, _)| id.name.clone()).collect()
     }
 
@@ -467,9 +556,9 @@ impl Streams {
     }
 
     /// Runs those with these `names` for a while, for the other server's sake.
-    pub fn run(&self, names: &BTreeSet<String>) {
-        let wanted = self.listed().filter(|(id, _)| names.contains(&id.name));
-        wanted.for_each(|(_, stream)| stream.order(Order::Run));
+    pub fn run(&mut self, names: &BTreeSet<String>) {
+        let wanted = self.all.iter_mut().filter(|(id, _)| names.contains(&id.name));
+        wanted.for_each(|(_, stream)| stream.want());
     }
 
     pub fn warning(&self) -> Option<Warning> {
@@ -483,8 +572,10 @@ impl Streams {
     /// Closes every log, and leaves viewers waiting for a restart.
     pub fn stop(&mut self) {
         self.is_stopped = true;
-        self.all.values().for_each(|stream| stream.order(Order::Stop));
-        self.all.values_mut().filter_map(|it| it.running.take()).for_each(|it| _ = it.join());
+        let threads = self.all.values_mut().flat_map(|it| [it.running.take(), it.catch_up.take()]);
+        let threads = Vec::from_iter(threads.flatten());
+        threads.iter().for_each(|it| it.order(Order::Stop));
+        threads.into_iter().for_each(|it| _ = it.join());
         self.save_summaries();
     }
 }

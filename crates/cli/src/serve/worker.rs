@@ -15,7 +15,7 @@ use swarmcast_server::gateway::Objects;
 use swarmcast_server::log::DataFolder;
 use swarmcast_server::monitor::Reading;
 use swarmcast_server::rewind::Rewind;
-use swarmcast_server::{Change, Encoders, Ingest, Server, SharedBudget};
+use swarmcast_server::{Change, CopyStatus, Encoders, Ingest, Server, SharedBudget};
 
 use super::Args;
 use super::settings::Settings;
@@ -55,6 +55,9 @@ pub struct Report {
     pub is_wanted: bool,
     /// Of all its renditions together.
     pub rate: Rate,
+    pub copy: CopyStatus,
+    /// The bytes that the copy of a match that is over has sent, until they are billed.
+    pub unbilled_bytes: u64,
 }
 
 /// The latest of each kind of change.
@@ -244,7 +247,9 @@ impl Worker {
         server.note_input_rate(Rate::bytes_per_sec(
             reading.figure("input_bytes_per_second").unwrap_or(0.0) as u64,
         ));
+        let copy = snapshot.partner.as_ref().map(|it| it.copy).unwrap_or_default();
         let is_in_use = has_encoder
+            || copy.is_levelling
             || snapshot.hls_players > 0
             || snapshot.trackers.iter().any(|it| it.is_alive && it.viewers > 0);
         let partner = snapshot.partner.as_ref();
@@ -259,6 +264,8 @@ impl Worker {
             is_wanted: Cause::is_recent(cause.wanted_here),
             rate: snapshot.renditions.iter().map(|(it, _)| it.bitrate).sum(),
             reading: Some(reading),
+            copy,
+            unbilled_bytes: 0,
         };
     }
 }

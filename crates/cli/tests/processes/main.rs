@@ -3,6 +3,8 @@
 //! These tests wait for conditions, never for a length of time, unless the time is the fault.
 
 mod android;
+#[cfg(target_os = "linux")]
+mod backfill;
 mod backup_encoder;
 mod bad_input;
 mod broadcast;

@@ -26,7 +26,7 @@ fn now_s() -> f64 {
 }
 
 /// The most Mbit in any sliding second that begins in `during`.
-fn peak(sent: &[(f64, u64)], during: std::ops::Range<f64>) -> f64 {
+pub fn peak(sent: &[(f64, u64)], during: std::ops::Range<f64>) -> f64 {
     let second_from = |first: usize| {
         let second = sent[first..].iter().take_while(|it| it.0 < sent[first].0 + 1.0);
         second.map(|it| it.1).sum::<u64>()

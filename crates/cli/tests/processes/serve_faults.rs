@@ -153,6 +153,38 @@ fn the_standby_takes_over_every_match_and_can_end_one() {
 }
 
 #[test]
+fn a_server_that_returns_gets_the_recordings_of_matches_that_ran_while_it_was_away() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (pair, footage) = (Pair::new(&rig, 75), Footage::shoot(&rig, 1));
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/derby");
+    drop(b);
+    for (name, settings) in [("derby", json!({})), ("cup", json!({"tickets": true}))] {
+        let stream = a.put(name, &settings);
+        let _encoder = go_live(&a.process, || footage.publisher(text(&stream["publish"]["main"])));
+        a.wait_for(&format!("{name} live"));
+    }
+    a.ok("POST", "/api/streams/cup/end", "");
+    let holdings = |data: &str| {
+        ["derby", "cup"].map(|name| {
+            let run = |verb: &str| rig.command(&format!("{verb} {data}/streams/{name}")).output();
+            let listing = String::from_utf8(run("verify --list").unwrap().stdout).unwrap();
+            let numbers = listing.lines().filter(|it| it.split(' ').count() == 3).map(String::from);
+            (std::collections::BTreeSet::from_iter(numbers), run("export").unwrap().stdout)
+        })
+    };
+    let _b = pair.start("b");
+    wait_until("the standby has both", || holdings("b") == holdings("a"));
+    let held = holdings("a");
+    assert!(held.iter().all(|(log, video)| !log.is_empty() && !video.is_empty()));
+
+    drop(a);
+    fs::remove_dir_all(rig.path("a")).unwrap();
+    let _a = pair.start("a");
+    wait_until("an empty disk has both again", || holdings("a") == held);
+}
+
+#[test]
 fn an_earlier_deletion_spares_a_recording_that_an_old_disk_made_under_the_same_name() {
     let rig = Rig::new();
     let pair = Pair::new(&rig, 9);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::rc::Rc;
 
+use super::copy::cut_at_unconfirmed_hole;
 use super::disk::Disk;
 use super::ends::Ends;
 use super::frame::{Piece, frame, pieces};
@@ -208,6 +209,35 @@ fn what_was_confirmed_survives_two_crashes_in_a_row_at_any_steps() {
             );
         });
     });
+}
+
+/// One run of the copy, which fetches a session's records from the last that the folder has, up to `end`.
+fn copy_session(disk: &Model, end: u8) -> Vec<u8> {
+    if cut_at_unconfirmed_hole(&mut disk.clone()).is_err() {
+        return Vec::new();
+    }
+    run(disk, disk.contents().0.last().map_or(0, |last| last + 1)..end)
+}
+
+#[test]
+fn a_copied_session_is_whole_after_two_crashes_at_any_steps() {
+    each_crash(
+        &Model::default(),
+        |disk| copy_session(disk, 12),
+        |disk, earlier| {
+            each_crash(
+                &disk,
+                |disk| copy_session(disk, 24),
+                |disk, later| {
+                    cut_at_unconfirmed_hole(&mut disk.clone()).unwrap();
+                    let (kept, _) = disk.contents();
+                    assert!(earlier.iter().chain(later).all(|number| kept.contains(number)));
+                    copy_session(&disk, 30);
+                    assert_eq!(disk.contents().0, Vec::from_iter(0..30));
+                },
+            );
+        },
+    );
 }
 
 #[test]

@@ -8,7 +8,7 @@ use swarmcast_proto::{Generation, GenerationId};
 /// The next thing in a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
-    /// A generation that the origin signed, numbered above all before it in its rendition.
+    /// A generation that the origin signed, and that has not come before.
     Intact(Generation),
     /// One that the origin signed and that has not come before, but is [out of order](Flaw::OutOfOrder).
     /// A start numbers its run so if it cannot read the last one, and its clock is behind.

@@ -4,6 +4,7 @@
 
 mod archive;
 mod copied_runs;
+mod copy;
 #[cfg(test)]
 mod crash_states;
 #[cfg(test)]
@@ -19,12 +20,14 @@ pub mod input;
 mod past;
 mod replay;
 mod segments;
+mod shelf;
 mod space;
 mod trim;
 mod walk;
 mod watch;
 
 use std::fs::{File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +38,7 @@ use swarmcast_proto::{Epoch, Generation, StreamKey};
 pub use archive::{Archive, Group, Logs};
 pub(crate) use archive::{Index, SAME_KEYFRAME};
 pub use copied_runs::{CopiedRun, runs_held};
+pub use copy::{CopyDisk, CopyThread};
 use disk::{Disk, Folder};
 use ends::EndsFile;
 pub use error::LogError;
@@ -45,6 +49,7 @@ use input::{InputTap, Sent, WriterThread};
 pub use past::{Past, PastWatch};
 pub use replay::{has_log, replay, replay_segments, runs_by_segment};
 use segments::{Recovered, Segments};
+pub use shelf::{copies_in, generation_folders};
 use space::Space;
 pub use watch::DiskWatch;
 
@@ -98,7 +103,12 @@ pub struct Log {
     retention_bytes: u64,
     rewind_window: Option<Duration>,
     is_one_of_many: bool,
+    /// With a partner: whether this origin is the standby.
+    is_standby: Option<bool>,
+    /// Whether the last generation that this run wrote was the partner's.
+    is_following: bool,
     saved_input: Option<WriterThread>,
+    space: Option<Arc<Mutex<Space>>>,
     last_epoch: Option<Epoch>,
     damaged_bytes: u64,
     discarded_bytes: u64,
@@ -118,7 +128,7 @@ impl Log {
             .map_err(|error| LogError::Unusable(folder.path.clone(), error))?;
         let epoch_of = |record: Vec<u8>| {
             Generation::from_record(&record, stream)
-                .map(|generation| generation.id().epoch)
+                .map(|generation| generation.manifest().term())
                 .ok_or_else(|| LogError::OtherKey(folder.path.clone()))
         };
         let Recovered { last, damaged_bytes, discarded_bytes } = found;
@@ -130,7 +140,10 @@ impl Log {
             retention_bytes,
             rewind_window: None,
             is_one_of_many: false,
+            is_standby: None,
+            is_following: false,
             saved_input: None,
+            space: None,
             last_epoch,
             damaged_bytes,
             discarded_bytes,
@@ -149,6 +162,18 @@ impl Log {
         self.is_one_of_many = true;
     }
 
+    /// Says that the origin has a partner, whose generations it logs too.
+    pub fn pair_as(&mut self, is_standby: bool) {
+        self.is_standby = Some(is_standby);
+    }
+
+    /// The folder for the copy to read and add to, if there is a [partner](Self::pair_as). Call it after
+    /// [`Self::save_input`], and before anything is recorded.
+    pub fn copy_disk(&self) -> Option<CopyDisk> {
+        let (origin, space) = ((self.stream, self.is_standby?), self.space.clone()?);
+        Some(CopyDisk::new(&self.folder.path, origin, space, self.segments.open_number()))
+    }
+
     /// Begins to save, beside the log, whatever passes the tap, and to look after the disk's room.
     /// From here on the retention is that of the two together.
     pub fn save_input(&mut self) -> InputTap {
@@ -165,12 +190,13 @@ impl Log {
         self.segments.set_segment_bytes(space.segment_bytes());
         let space = Arc::new(Mutex::new(space));
         let (writer, tap) = WriterThread::start(data, space.clone(), self.segments.open_number());
+        self.space = Some(space.clone());
         self.segments.disk_mut().when_full(move || space.lock().make_room());
         self.saved_input = Some(writer);
         tap
     }
 
-    /// The highest epoch that the log held when it was opened.
+    /// The term of the log's last generation, when it was opened.
     pub fn last_epoch(&self) -> Option<Epoch> {
         self.last_epoch
     }
@@ -187,17 +213,34 @@ impl Log {
 
     /// Returns once `generations` are durable. After one failure it always fails.
     pub fn record(&mut self, generations: &[Generation]) -> Result<(), LogError> {
+        let side = self.is_standby;
+        let is_followed = |it: &Generation| side == Some(!it.manifest().term().is_standby());
+        generations
+            .chunk_by(|first, second| is_followed(first) == is_followed(second))
+            .try_for_each(|alike| self.append(alike, is_followed(&alike[0])))
+            .and_then(|()| self.segments.commit(std::iter::empty()))
+            .map_err(|error| LogError::Write(self.folder.path.clone(), error))
+    }
+
+    /// Our saved input need not have what the partner signed. So that begins a segment, which no cover trims.
+    fn append(&mut self, generations: &[Generation], are_followed: bool) -> io::Result<()> {
+        if are_followed != std::mem::replace(&mut self.is_following, are_followed) {
+            self.segments.end_segment()?;
+            if are_followed {
+                // Without it, a copy of only `log` and `input` is merely taken for all our own.
+                let _ = File::create(segments_in(&self.folder.path).join("followed"));
+            }
+        }
         if let Some((writer, last)) = self.saved_input.as_mut().zip(generations.last()) {
             writer.note(Sent {
-                run: last.id().epoch.run(),
+                run: last.manifest().term().run(),
+                is_followed: are_followed,
                 time: last.manifest().time,
                 open_segment: self.segments.open_number(),
                 bytes: generations.iter().map(|it| it.bytes().len() as u64).sum(),
             });
         }
-        self.segments
-            .commit(generations.iter().map(Generation::to_record))
-            .map_err(|error| LogError::Write(self.folder.path.clone(), error))
+        self.segments.append(generations.iter().map(Generation::to_record))
     }
 }
 

@@ -1,33 +1,42 @@
-//! Whether this origin's files have all that the other origin's have.
+//! Tells whatever serves old video whether this folder has caught up with the other origin's.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
 
-use parking_lot::Mutex;
+pub use swarmcast_proto::copy::Past;
 
-/// How far an origin has caught up with the other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Past {
-    /// It has no partner, or all that its partner has is durable here.
-    #[default]
-    Whole,
-    /// It has just started, or is known to lack some. It must not answer for the past.
-    Behind,
-    /// It cannot be made whole now, and answers from what is here.
-    Partial,
+const STATES: [Past; 3] = [Past::Whole, Past::Behind, Past::Partial];
+
+/// Clones share it. The default is that of an origin with no partner, whose past is always whole.
+#[derive(Clone, Default)]
+pub struct PastWatch(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    state: AtomicU8,
+    is_asked: AtomicBool,
 }
 
-/// Says how the [`Past`] stands. Clones share it.
-#[derive(Clone, Default)]
-pub struct PastWatch(Arc<Mutex<Past>>);
-
 impl PastWatch {
-    /// How it stands now.
+    /// What is [whole](Past::Whole) is durable in the folder's files before this says so.
     pub fn get(&self) -> Past {
-        *self.0.lock()
+        self.0.is_asked.store(true, SeqCst);
+        self.peek()
     }
 
-    /// Says how it stands from now on.
+    /// The same, for a caller who does not want the video.
+    pub fn peek(&self) -> Past {
+        STATES[usize::from(self.0.state.load(SeqCst))]
+    }
+
+    /// Whether anyone has [asked](Self::get) since the last call.
+    pub fn take_asked(&self) -> bool {
+        self.0.is_asked.swap(false, SeqCst)
+    }
+
+    /// Takes the copy's word.
     pub fn set(&self, past: Past) {
-        *self.0.lock() = past;
+        let index = STATES.iter().position(|&it| it == past).expect("all are listed");
+        self.0.state.store(index as u8, SeqCst);
     }
 }

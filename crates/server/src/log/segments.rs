@@ -114,6 +114,13 @@ impl<D: Disk> Segments<D> {
         Ok(())
     }
 
+    /// Has the next record begin a segment.
+    pub fn end_segment(&mut self) -> io::Result<()> {
+        self.commit(std::iter::empty())?;
+        self.state = State::Fresh;
+        Ok(())
+    }
+
     fn write(&mut self, records: impl Iterator<Item = Vec<u8>>) -> io::Result<()> {
         for record in records {
             let framed = frame(&record);

@@ -63,6 +63,27 @@ pub fn explains(disk: &Folder, mut missing: Range<u64>) -> bool {
     missing.is_empty()
 }
 
+/// The number after the last segment that was deleted on purpose, or 0 if those were only the oldest.
+pub fn end_of_deletions(disk: &Folder) -> Option<u64> {
+    notes(disk).map(|it| it.end).chain(explains_beginning(disk).then_some(0)).max()
+}
+
+/// In a folder of copies: the date before which they have been deleted, in Unix seconds, or 0.
+pub fn horizon_s(disk: &Folder) -> u64 {
+    let names = fs::read_dir(disk.path()).into_iter().flatten().flatten().map(|it| it.file_name());
+    names.filter_map(|it| it.to_str()?.strip_suffix(".horizon")?.parse().ok()).max().unwrap_or(0)
+}
+
+/// It is durable with the note of the deletion that follows.
+pub fn raise_horizon(disk: &Folder, date_s: u64) -> io::Result<()> {
+    let path = |date_s| disk.path().join(format!("{date_s}.horizon"));
+    match horizon_s(disk) {
+        old if old >= date_s => Ok(()),
+        0 => File::create(path(date_s)).map(drop),
+        old => fs::rename(path(old), path(date_s)),
+    }
+}
+
 fn notes(disk: &Folder) -> impl Iterator<Item = Range<u64>> + use<> {
     fs::read_dir(disk.path()).into_iter().flatten().filter_map(|entry| {
         let name = entry.ok()?.file_name();

@@ -5,6 +5,7 @@
 
 mod arrivals;
 mod backlog;
+mod catch_up;
 mod change;
 mod clock_file;
 mod partner;
@@ -21,6 +22,7 @@ use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::edge;
 use swarmcast_proto::{Instant, Origin, Rate, Sample, TakeoverCause, TimeDelta};
 
+pub use self::catch_up::{CatchUpServer, CopyStatus};
 pub use self::change::Change;
 pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
@@ -52,6 +54,11 @@ pub enum ServerError {
 /// The other origin's input may end this much later than ours, though both are of one match.
 const OUTLASTING_TIME: TimeDelta = TimeDelta::secs(10);
 
+/// At the end, the two folders have this long to become level.
+const LONGEST_LEVELLING: TimeDelta = TimeDelta::secs(60);
+/// The last of the input was saved at least this long before the origin is done.
+const SAVED_BEFORE_DONE: TimeDelta = TimeDelta::millis(700);
+
 /// What an operator should be told once.
 pub enum Event {
     /// News of the input, in words.
@@ -79,6 +86,8 @@ pub struct Server {
     last_called: Instant,
     /// Since when the other origin has had input, after ours has ended.
     carried_on_since: Option<Instant>,
+    /// Since when it has had nothing more to record.
+    recorded_all: Option<Instant>,
 }
 
 impl Server {
@@ -104,6 +113,7 @@ impl Server {
             member: None,
             last_called: Instant::LONG_AGO,
             carried_on_since: None,
+            recorded_all: None,
         }
     }
 
@@ -153,6 +163,9 @@ impl Server {
         control: impl FnMut(&mut Self) -> ControlFlow<()>,
     ) -> Result<(), ServerError> {
         let outcome = self.serve(control);
+        if let Some((copier, since)) = self.driver.role().copier().zip(self.recorded_all) {
+            self.events.push_back(Event::Notice(catch_up::describe_end(copier, since).into()));
+        }
         self.driver.shut_down();
         if let Some(rewind) = self.rewind.take() {
             rewind.end(self.driver.role_mut());
@@ -173,13 +186,30 @@ impl Server {
         Ok(())
     }
 
+    /// Once it has [run](Self::run), goes on with only the copy `until` then. The other origin may yet come back.
+    pub fn keep_copying(&mut self, until: Instant) -> Result<(), ServerError> {
+        while self.partner.is_some() && clock::now() < until {
+            self.driver.turn(until, |_, _| {})?;
+            self.pipeline.record(self.driver.role_mut())?;
+        }
+        std::thread::sleep(clock::until(until));
+        Ok(())
+    }
+
     /// With a replay to serve, one that stands by waits to see whether the other ends the broadcast or carries it on.
     fn is_done(&mut self, now: Instant) -> bool {
         let origin = self.driver.role();
         let is_carried_on = origin.is_done(now) && origin.partner_has_input(now);
         self.carried_on_since = self.carried_on_since.or(Some(now)).filter(|_| is_carried_on);
         let has_left = self.carried_on_since.is_some_and(|since| now - since > OUTLASTING_TIME);
-        origin.is_done(now) && (has_left || self.member.is_some() || !self.awaits_end())
+        // The other origin's feed may be later than ours, and this folder should have the end too.
+        let is_over = origin.is_done(now)
+            && (has_left || !is_carried_on && (self.member.is_some() || !self.awaits_end()));
+        self.recorded_all = self.recorded_all.or(Some(now - SAVED_BEFORE_DONE)).filter(|_| is_over);
+        self.recorded_all.is_some_and(|since| {
+            now - since > LONGEST_LEVELLING
+                || !origin.copier().is_some_and(|it| it.is_levelling_since(now, since))
+        })
     }
 
     /// Whether it keeps old video, and has neither signed the broadcast's end nor had that from the other origin.
@@ -288,6 +318,7 @@ impl Server {
             name: it.name().into(),
             has_input: origin.partner_has_input(clock::now()),
             is_heard: origin.hears_partner(clock::now()),
+            copy: origin.copier().map(CopyStatus::of).unwrap_or_default(),
         });
         Snapshot {
             pipeline: self.pipeline.snapshot(self.driver.role()),

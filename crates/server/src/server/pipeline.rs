@@ -187,6 +187,7 @@ impl Pipeline {
 
     /// Hands what `origin` has signed to the log, and tells it what is durable.
     pub(super) fn record(&mut self, origin: &mut Origin) -> Result<(), LogError> {
+        origin.copier().inspect(|it| self.objects.past.set(it.past(clock::now())));
         self.recorder.exchange(origin, |progress| {
             if let (Progress::Cut(generation), Some(ingest)) = (&progress, &self.ingest) {
                 ingest.note_logged(generation.bytes());

@@ -21,6 +21,9 @@ const LEASE_COPIES: f64 = 3.0;
 /// After a takeover, the other origin's viewers have this long to show their places on the edge.
 const RETURNING_TIME: TimeDelta = TimeDelta::secs(15);
 
+/// A match that is over has the first share of the cap for its copy, and the second if nobody else wants that.
+const COPY_SHARES: [f64; 2] = [0.03, 0.5];
+
 /// What the gateway's threads must honour for a stream.
 #[derive(Default)]
 pub(super) struct Promises {
@@ -159,6 +162,13 @@ impl Member {
                 driver.socket_mut().egress(),
             );
         }
+    }
+
+    /// The share of the cap for a stream that only copies its folder.
+    pub fn share_for_copy(&self) -> Rate {
+        let pool = &mut self.budget.0.lock().cap;
+        let [needed, wanted] = COPY_SHARES.map(|share| pool.total.scaled(share));
+        pool.take(self.number, PoolDemand { needed, wanted, ..PoolDemand::default() }).min(wanted)
     }
 
     /// So many more of viewers' requests have come.

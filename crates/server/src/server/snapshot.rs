@@ -7,6 +7,8 @@ use swarmcast_proto::{
     MAX_RENDITIONS, OriginStats, Rate, Rendition, SwarmStats, TimeDelta, TrackerStatus,
 };
 
+use super::catch_up::CopyStatus;
+
 /// All that a server knows of itself.
 pub struct Snapshot {
     /// Its input and its log.
@@ -57,6 +59,8 @@ pub struct PartnerSnapshot {
     pub is_heard: bool,
     /// They say that it has a feed.
     pub has_input: bool,
+    /// How the two folders stand.
+    pub copy: CopyStatus,
 }
 
 /// One stream's input, log and objects.

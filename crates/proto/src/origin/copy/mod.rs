@@ -162,6 +162,11 @@ impl Copier {
         if is_awaited { Past::Behind } else { Past::Partial }
     }
 
+    /// Whether the disk takes what is backfilled.
+    pub fn has_room(&self) -> bool {
+        self.fetcher.has_room
+    }
+
     /// Whether each folder has all that the other held at `moment`, as far as it has room.
     pub fn is_level_since(&self, moment: Instant) -> bool {
         self.fetcher.whole_as_of.min(self.supplier.whole_as_of) >= moment

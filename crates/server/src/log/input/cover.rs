@@ -19,7 +19,7 @@ const EXTENSION: &str = "cover";
 /// A stretch of one run, all of whose input was saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cover {
-    /// The epoch of the run's first rendition.
+    /// The term, in its first rendition. This origin signed it.
     pub run: Epoch,
     /// The segments of the log that hold nothing else.
     pub log: Range<u64>,

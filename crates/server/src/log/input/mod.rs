@@ -56,7 +56,7 @@ pub(super) fn spare_mark(reserves: &Folder, segment: u64) -> PathBuf {
     reserves.path_of(segment).with_extension("spare")
 }
 
-fn open_segments(folder: Folder, segment_bytes: u64) -> io::Result<Segments<Folder>> {
+pub(super) fn open_segments(folder: Folder, segment_bytes: u64) -> io::Result<Segments<Folder>> {
     create_durably(folder.path()).and_then(|()| keep_private(folder.path()))?;
     let _ = EndsFile::beside(folder.path()).create();
     Ok(Segments::recover(folder, segment_bytes)?.0)

@@ -18,7 +18,10 @@ pub(super) const WRITE_INTERVAL: Duration = Duration::from_millis(20);
 /// What the log is about to write. The input that it was made from is earlier in the queue.
 #[derive(Clone, Copy)]
 pub struct Sent {
+    /// The term, which for an origin's first is its epoch.
     pub run: Epoch,
+    /// The other origin signed it, so it was not made from our input.
+    pub is_followed: bool,
     pub time: TimeDelta,
     /// The log has finished with the segments below this one.
     pub open_segment: u64,

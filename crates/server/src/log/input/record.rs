@@ -108,7 +108,7 @@ impl Record {
         [&[kind, input, handling as u8], numbers.as_flattened(), headers, self.bytes()].concat()
     }
 
-    pub(super) fn decode(record: &[u8]) -> Option<Self> {
+    pub(in crate::log) fn decode(record: &[u8]) -> Option<Self> {
         let (&[kind, input, handling], mut rest) = record.split_first_chunk()?;
         let [id, log_segment, offset, micros, headers_len] = take_numbers(&mut rest)?;
         let (headers, bytes) = rest.split_at_checked(headers_len.try_into().ok()?)?;

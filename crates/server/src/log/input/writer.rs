@@ -206,12 +206,13 @@ impl Writer {
         Ok(())
     }
 
-    fn on_sent(&mut self, Sent { run, time, open_segment, bytes }: Sent, keeps_log: bool) {
+    fn on_sent(&mut self, sent: Sent, keeps_log: bool) {
+        let Sent { run, is_followed, time, open_segment, bytes } = sent;
         self.unsynced_bytes += bytes;
         self.uncovered_bytes -= bytes;
         self.last_write_bytes = bytes;
         let has_input = |it: &&mut Stretch| it.segments.next_number() > it.first_segment;
-        let stretch = self.stretch.as_mut().filter(has_input);
+        let stretch = self.stretch.as_mut().filter(has_input).filter(|_| !is_followed);
         if keeps_log || stretch.is_none() {
             self.forecaster.count(bytes);
         }
@@ -242,6 +243,7 @@ impl Writer {
         let written = self.take_written();
         let mut space = self.space.lock();
         let notices = space.tidy(written);
+        self.forecaster.count(space.take_copied_input());
         let (is_full, forecast) =
             (space.is_full(), self.forecaster.update(Instant::now(), &mut space));
         drop(space);

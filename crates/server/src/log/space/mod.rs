@@ -4,6 +4,7 @@
 //! saved input covers it. After that nothing more is kept: no input is saved, and each new segment
 //! of the log is deleted once two others follow it.
 
+mod copies;
 #[cfg(test)]
 mod crash_tests;
 mod dates;
@@ -104,6 +105,8 @@ pub struct Space {
     has_deleted: bool,
     /// Written since the folder was last held against `--retain`.
     uncounted_bytes: u64,
+    /// Of the other origin's new input, copied here since the forecast last took that.
+    copied_input_bytes: u64,
     said: Vec<&'static str>,
     /// How many of those have been handed on.
     told: usize,
@@ -134,6 +137,7 @@ impl Space {
             neighbours: None,
             has_deleted: false,
             uncounted_bytes: 0,
+            copied_input_bytes: 0,
             said: Vec::new(),
             told: 0,
         }
@@ -165,6 +169,24 @@ impl Space {
         self.uncounted_bytes += written;
     }
 
+    /// Copies stop well before the log is trimmed, and leave the rest to what only this origin has.
+    pub fn has_room_for_copies(&self) -> bool {
+        let capacity = Capacity::of(&self.data).ok().flatten();
+        !self.is_full() && capacity.is_none_or(|it| it.free > 3 * it.floor())
+    }
+
+    /// So many bytes have been `copied` from the other origin, some of which are its `new_input`.
+    /// They may come much faster than video, so room is made at once.
+    pub fn count_copies(&mut self, copied: u64, new_input: u64) {
+        self.uncounted_bytes += copied;
+        self.copied_input_bytes += new_input;
+        self.retain();
+    }
+
+    pub fn take_copied_input(&mut self) -> u64 {
+        std::mem::take(&mut self.copied_input_bytes)
+    }
+
     /// Deletes what it should, now that so many more bytes are `written`. Returns any news.
     pub fn tidy(&mut self, written: u64) -> Vec<String> {
         self.tidy_on(|data| Capacity::of(data).ok().flatten(), written)
@@ -176,9 +198,16 @@ impl Space {
         measure: impl Fn(&Path) -> Option<Capacity>,
         written: u64,
     ) -> Vec<String> {
-        let mut sweep = Sweep::new();
         self.uncounted_bytes += written;
         self.defers_reserve &= written == 0;
+        self.retain();
+        let _ = measure(&self.data).map(|capacity| self.keep_room(capacity));
+        let told = std::mem::replace(&mut self.told, self.said.len());
+        self.said[told..].iter().map(|&it| it.into()).collect()
+    }
+
+    fn retain(&mut self) {
+        let mut sweep = Sweep::new();
         // A disk that fails at these fails its writers too, who report it.
         if let Some(limit) = self.retention_bytes
             && self.uncounted_bytes >= self.segment_bytes / 2
@@ -195,9 +224,6 @@ impl Space {
                 self.say(RETAINING);
             }
         }
-        let _ = measure(&self.data).map(|capacity| self.keep_room(capacity));
-        let told = std::mem::replace(&mut self.told, self.said.len());
-        self.said[told..].iter().map(|&it| it.into()).collect()
     }
 
     /// The log has found no room at all. Returns whether it may now have some, which the input's
@@ -214,7 +240,8 @@ impl Space {
         let input = self.recording.input.list().unwrap_or_default();
         let spare = capacity.free.saturating_sub(capacity.floor());
         let reserves = self.recording.reserves.list().unwrap_or_default();
-        let held = bytes_in(log.iter().chain(&input).chain(&reserves));
+        let held =
+            bytes_in(log.iter().chain(&input).chain(&reserves)) + self.recording.copies.list();
         Some(match self.retention_bytes.filter(|&limit| limit <= spare + held) {
             Some(limit) if !input.is_empty() => Room::Retained(
                 limit - self.recording.log_share(limit, &log) - 2 * self.segment_bytes,

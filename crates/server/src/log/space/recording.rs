@@ -7,11 +7,13 @@ use std::{fs, io};
 
 use swarmcast_proto::{Epoch, StreamKey};
 
+use super::copies::{Copies, Expendable};
 use super::dates::LogDates;
 use super::listing::{Segment, all_but_newest, bytes_in};
 use crate::log::disk::{Disk, Folder};
 use crate::log::input::{self, Cover, Soundness, Verdict};
 use crate::log::replay::first_run_in;
+use crate::log::shelf::Kind;
 use crate::log::{segments_in, trim};
 
 /// Under `--retain` the log keeps at least this much, so that recent renditions export.
@@ -48,6 +50,7 @@ pub struct Recording {
     pub log: Folder,
     pub input: Folder,
     pub reserves: Folder,
+    pub copies: Copies,
     /// Viewers may play this much of the log again, so retention spares it.
     pub rewind_window: Option<Duration>,
     soundness: Soundness,
@@ -62,6 +65,7 @@ impl Recording {
             log: Folder::new(&segments_in(data)),
             input: input::segments_of(data),
             reserves: input::reserves_of(data),
+            copies: Copies::new(data),
             rewind_window: None,
             soundness: Soundness::default(),
             dates: LogDates::default(),
@@ -86,11 +90,13 @@ impl Recording {
     }
 
     /// Leaves `slack` bytes of `limit` free. Covered log goes first, down to its share, then spare
-    /// reserves, and then whatever is oldest.
+    /// reserves, and then whatever is oldest, whether it is our own or a copy.
     pub fn keep_within(&mut self, limit: u64, slack: u64, sweep: &mut Sweep) -> io::Result<()> {
         let (log, input) = (self.log.list()?, self.input.list().unwrap_or_default());
         self.dates.keep_only(&log);
-        let besides_log = bytes_in(&input) + bytes_in(&self.reserves.list().unwrap_or_default());
+        let besides_log = bytes_in(&input)
+            + bytes_in(&self.reserves.list().unwrap_or_default())
+            + self.copies.list();
         let excess_of = |log| (bytes_in(log) + besides_log + slack).saturating_sub(limit);
         let log_share = self.log_share(limit, &log);
         let over_share = bytes_in(&log).saturating_sub(log_share);
@@ -118,6 +124,25 @@ impl Recording {
                         && self.goes_before(log, it.0, &covers, is_in_share)
                 })
             });
+            let expendable = || {
+                let date_s = |kind: Kind, folder, segments: &[Segment]| {
+                    kind.first_date_s(folder, all_but_newest(segments).first()?.0)
+                };
+                let log_s = date_s(Kind::Log, &self.log, log).unwrap_or(u64::MAX);
+                let input_s = date_s(Kind::Input, &self.input, input).unwrap_or(u64::MAX);
+                let is_log_spared =
+                    log_bytes <= log_share && log.first().is_some_and(|it| it.0 >= window_from);
+                match is_logs_turn {
+                    true => {
+                        Expendable { log_s, input_s: if is_log_spared { u64::MAX } else { log_s } }
+                    }
+                    false => Expendable { log_s: log_s.min(input_s), input_s },
+                }
+            };
+            if let Some(len) = self.copies.remove_oldest(expendable)? {
+                (excess, sweep.has_retired) = (excess.saturating_sub(len), true);
+                continue;
+            }
             if let Some(&(number, len)) = reserves.first()
                 && !is_logs_turn
                 && all_but_newest(input)

@@ -125,6 +125,13 @@ impl Contents {
     }
 }
 
+impl Space {
+    /// As on a disk that is nearly full.
+    pub fn trim_all(&mut self) {
+        self.tidy_on(|_| Some(FILLING), 0);
+    }
+}
+
 fn files_of(folder: &Folder) -> Vec<PathBuf> {
     folder.list().unwrap().iter().map(|it| folder.path_of(it.0)).collect()
 }
