@@ -27,6 +27,11 @@ FPS, KEY = 25, "0123456789abcdef0123"
 PORTS = itertools.count(20000)
 H264 = "-c:v libx264 -preset veryfast -pix_fmt yuv420p -g 50 -sc_threshold 0 -b:v 400k -maxrate 400k -bufsize 400k"
 AAC = "-c:a aac -b:a 64k -aac_pns 0 -aac_tns 0 -aac_is 0"
+# The options of the ffmpeg command with which the guide of 0.6 fed two origins.
+RETRY = (
+    "attempt_recovery=1:recover_any_error=1:recovery_wait_time=1:drop_pkts_on_overflow=1:restart_with_keyframe=1"
+    ":queue_size=10000"
+)
 
 
 def background(work, *args):

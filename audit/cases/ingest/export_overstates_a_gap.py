@@ -7,12 +7,11 @@ The gap that `export` names must be within 1 s of the true one.
 
 import re
 import subprocess as sp
-from pathlib import Path
 
-from _camera import FPS, KEY, Verdict, begin, clip, exported, pair, sandbox, together
+from _camera import FPS, KEY, RETRY, Verdict, begin, clip, exported, pair, sandbox, together
 
 box = begin()
-match, RETRY = clip(box, "match.flv", 55), re.search(r"RETRY=(\S+)", Path("docs/broadcaster/guide.md").read_text())[1]
+match = clip(box, "match.flv", 55)
 
 
 def run(name):

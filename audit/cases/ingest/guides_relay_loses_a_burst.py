@@ -1,20 +1,17 @@
 """The guide's ffmpeg for feeding two origins holds 60 packets, so an encoder's pause costs both recordings that video
 (P82, P419).
 
-It then goes on between keyframes, so garbled pictures are signed. Its options are read from the guide.
+It then goes on between keyframes, so garbled pictures are signed. Its options are those of the guide of 0.6.
 The encoder is stopped for 5 s, four times, since the loss is a race. In the control it sends straight to the origin.
 """
 
-import re
 import time
 
-from _camera import KEY, PORTS, Verdict, begin, checksums, clip, exported, pair, pause, sandbox, together
+from _camera import KEY, PORTS, RETRY, Verdict, begin, checksums, clip, exported, pair, pause, sandbox, together
 
 box = begin()
 match = clip(box, "match.flv", 56)
 true = checksums(match)
-with open("docs/broadcaster/guide.md") as guide:
-    RETRY = re.search(r"^RETRY=(\S+)", guide.read(), re.M)[1]
 
 
 def run(name):

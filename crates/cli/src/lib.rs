@@ -1,4 +1,4 @@
-//! The `swarmcast` command. On Windows it is a viewer only.
+//! The `swarmcast` command. On Windows it has no servers.
 //!
 //! It is a library only so that the fuzz targets can call it.
 
@@ -30,6 +30,7 @@ mod recording;
 mod relay;
 #[cfg(unix)]
 mod reporter;
+mod send;
 #[cfg(unix)]
 #[allow(missing_docs, reason = "only the fuzz targets see it")]
 mod serve;
@@ -77,6 +78,9 @@ enum Command {
     /// Add, list, end and remove the streams of `swarmcast serve`
     #[command(after_help = stream::EXAMPLE)]
     Stream(stream::Args),
+    /// Take one stream from OBS or a pipe, and feed it to one origin or two
+    #[command(after_help = send::EXAMPLE)]
+    Send(send::Args),
     /// Watch a broadcast, and help to carry it
     #[command(after_help = watch::EXAMPLE)]
     Watch(watch::Args),
@@ -141,6 +145,7 @@ pub fn run(arguments: Vec<OsString>) -> ExitCode {
         #[cfg(unix)]
         Command::Serve(args) => serve::run(args.into(), arguments),
         Command::Stream(args) => stream::run(&args),
+        Command::Send(args) => send::run(&args),
         Command::Watch(args) => watch::run(&args),
         Command::Check(args) => check::run(&args),
         #[cfg(unix)]

@@ -3,7 +3,8 @@
 use swarmcast_node::player::{Access, Request};
 use swarmcast_node::{Egress, clock};
 use swarmcast_proto::TimeDelta;
-use swarmcast_server::{RtmpSession, SrtEvent, SrtListener};
+use swarmcast_rtmp::Session as RtmpSession;
+use swarmcast_server::{SrtEvent, SrtListener};
 
 const STREAM_KEY: &str = "the-stream-key";
 /// The handshake, and a reply to each command that is allowed before the key.
@@ -19,7 +20,9 @@ pub fn rtmp(input: &[u8]) {
     let mut reads = stream.chunks(1 + usize::from(step).pow(2));
     let _ = reads.try_for_each(|bytes| session.handle_input(bytes));
     if !session.is_publishing() {
-        assert!(session.take_flv().is_empty() && session.take_replies().len() <= MAX_REPLY_BYTES);
+        assert!(
+            session.take_stream().is_empty() && session.take_replies().len() <= MAX_REPLY_BYTES
+        );
     }
 }
 

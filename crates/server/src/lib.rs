@@ -34,8 +34,8 @@ pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
     EncoderDirectory, Encoders, Ingest, IngestBuilder, IngestError, IngestTimestamper, Input,
-    KeyedProtocol, LateEncoder, Protocol, Renditions, RtmpError, RtmpSession, Rung, SrtCipher,
-    SrtEvent, SrtListener, UsedHandshakes,
+    KeyedProtocol, LateEncoder, Protocol, Renditions, Rung, SrtCipher, SrtEvent, SrtListener,
+    UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
 pub use seal::Seal;

@@ -17,6 +17,7 @@ use super::index::Group;
 use super::plan::Plan;
 use super::primer::Primer;
 use super::raw::RawWriter;
+use super::resends::has_resends;
 use super::sequels::Folder;
 use super::spares::{Kind, Sources, Spares};
 use super::video::{self, Account};
@@ -96,7 +97,11 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         "no encoder was saved in reserve; leave out --off-air, and check --input"
     );
     let plan = match &folders[..] {
-        [folder] if args.window.is_everything() && folder.lane.is_none() => {
+        [folder]
+            if args.window.is_everything()
+                && folder.lane.is_none()
+                && !has_resends(&folder.path)? =>
+        {
             job.write_as_read(folder)?;
             if spares.is_empty() { Plan::default() } else { Plan::joined(&mut folders, choice)? }
         }

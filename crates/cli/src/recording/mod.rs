@@ -20,6 +20,7 @@ mod overlap;
 mod plan;
 mod primer;
 mod raw;
+mod resends;
 mod run_end;
 mod runs;
 mod sequels;

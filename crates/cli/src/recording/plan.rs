@@ -6,6 +6,7 @@ use swarmcast_server::log::{Logs, runs_by_segment};
 use super::folder_reader::Choice;
 use super::index::{Group, index};
 use super::join::{Joined, join};
+use super::resends::without_resends;
 use super::sequels::{Folder, lend, loose_ends};
 use super::slice::Take;
 use super::story::keep_storyline;
@@ -51,7 +52,7 @@ impl Plan {
             let emptiness = (groups.is_empty() && are_named).then(|| "It has no video.".into());
             let losses = own.notes.losses.into_iter().chain(emptiness);
             plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
-            plan.lists.push(groups);
+            plan.lists.push(without_resends(groups));
         }
         plan.files = Vec::from_iter(plan.lists.iter().filter(|it| !it.is_empty()).cloned());
         Ok(plan)

@@ -50,6 +50,7 @@ mod rig;
 mod rtmps;
 mod saved_input;
 mod screens;
+mod send;
 mod serve;
 #[cfg(target_os = "linux")]
 mod serve_faults;

@@ -27,7 +27,8 @@ pub(super) fn trusted_roots() -> RootCertStore {
     roots
 }
 
-pub(super) fn tls_config() -> ClientConfig {
+/// For any client of a server that has a certificate.
+pub fn tls_config() -> ClientConfig {
     #[allow(deprecated, reason = "see the gateway's provider")]
     ClientConfig::builder_with_provider(ring::default_provider().into())
         .with_safe_default_protocol_versions()

@@ -18,6 +18,7 @@ use hyper::http::request;
 use hyper::{Request, Uri, header};
 use tokio::runtime::{Builder, Runtime};
 
+pub use self::connect::tls_config;
 pub use self::fetcher::Fetcher;
 pub use self::pinned::{PINNED_NAME, pin_of_pem};
 pub use self::poller::{Poller, Pool};

@@ -57,7 +57,6 @@ use self::file_start::FileStart;
 pub use self::ladder::Rung;
 use self::operator::Operator;
 use self::relief::{Relief, Standing};
-pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::schedule::SUBTITLES;
 pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
@@ -677,6 +676,12 @@ impl Ingest {
     /// How many encoders are connected, if it takes any that show a key.
     pub fn encoders(&self) -> Option<usize> {
         self.encoders.iter().map(Encoders::count).reduce(usize::saturating_add)
+    }
+
+    /// The date up to which a `rendition` may have been broadcast already, if its encoder is sending that again.
+    pub fn resent_until(&self, rendition: u8) -> Option<Instant> {
+        let is_own = |it: &&Encoders| self.renditions != Renditions::Inputs || it.is_for(rendition);
+        self.encoders.iter().find(is_own)?.feed()?.sent_until
     }
 
     /// What has had to be left out.

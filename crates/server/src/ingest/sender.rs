@@ -129,7 +129,7 @@ impl IngestSender {
             );
         }
         let (mut patience, mut is_first) = (Duration::MAX, true);
-        while let Ok(Session { stream, route, joint, call_reserve }) =
+        while let Ok(Session { stream, route, joint, call_reserve, feed }) =
             admitted.recv_timeout(patience)
         {
             self.operator.notify(format!("An encoder connected {route}."));
@@ -141,6 +141,7 @@ impl IngestSender {
                     self.max_feed_lag.as_secs_f64()
                 ));
             }
+            self.tap.iter_mut().for_each(|it| it.feed = feed);
             let stream = self.saved(stream, TsHandling::Package, false);
             // Its timestamps cannot show whether our clock has stood still since the last one's.
             if !std::mem::take(&mut is_first) {

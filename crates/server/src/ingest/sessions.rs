@@ -21,6 +21,27 @@ pub(super) struct Session {
     /// `None` if the stream is from the connection's first byte.
     pub joint: Option<Joint>,
     pub call_reserve: Option<CallReserve>,
+    /// See [`FeedStart::name`].
+    pub feed: Option<u32>,
+}
+
+/// What `swarmcast send` has said of its feed.
+#[derive(Clone, Copy)]
+pub struct FeedStart {
+    /// The same in every run of ours that it is sent to.
+    pub name: u32,
+    /// The timestamp and the date of its first keyframe, if that is not new.
+    pub first: Option<(MediaTime, Instant)>,
+    /// The date up to which it was sent before, to an earlier run or session.
+    pub sent_until: Option<Instant>,
+}
+
+impl FeedStart {
+    /// It is dated by its sender's word, so none of it waits to show its age.
+    pub(super) fn joint(self) -> Option<Joint> {
+        let (first, aired_until) = (self.first?, Instant::LONG_AGO);
+        Some(Joint { first, aired_until, is_measured: true, is_return: false, is_level: true })
+    }
 }
 
 /// Asks that a prompt encoder take over from one with this lag, as soon as that loses nothing.
@@ -85,7 +106,10 @@ impl SessionQueue {
         route: String,
         joint: Option<Joint>,
         call_reserve: Option<CallReserve>,
+        feed: Option<u32>,
     ) -> bool {
-        self.sender.send(Session { stream: Box::new(stream), route, joint, call_reserve }).is_ok()
+        self.sender
+            .send(Session { stream: Box::new(stream), route, joint, call_reserve, feed })
+            .is_ok()
     }
 }

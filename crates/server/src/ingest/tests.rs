@@ -86,7 +86,13 @@ fn an_encoder_that_connects_again_may_have_outlasted_a_freeze() {
         for _ in 0..connections {
             let stream = Box::new(std::iter::empty());
             sessions
-                .send(Session { stream, route: String::new(), joint: None, call_reserve: None })
+                .send(Session {
+                    stream,
+                    route: String::new(),
+                    joint: None,
+                    call_reserve: None,
+                    feed: None,
+                })
                 .unwrap();
         }
         drop(sessions);

@@ -174,6 +174,7 @@ impl<'a> UdpInput<'a> {
                 format!("over UDP from {from}"),
                 None,
                 None,
+                None,
             ) {
                 return false;
             }

@@ -142,6 +142,10 @@ impl Pipeline {
     fn take_part(&mut self, origin: &mut Origin, part: &Part, has_partner: bool) {
         if part.keyframe {
             self.describe_rendition(origin, part);
+            if let Some(until) = self.ingest.as_ref().and_then(|it| it.resent_until(part.rendition))
+            {
+                origin.note_resend(part.rendition, until);
+            }
         }
         if let Some(ingest) = self.ingest.as_mut().filter(|_| has_partner) {
             let is_withheld = ingest.withholds(part, origin);

@@ -58,7 +58,11 @@ impl EncoderDirectory {
         let is_shown = |key: &str| blake3::hash(key.as_bytes()) == shown;
         self.streams.read().values().find_map(|(key, encoders)| {
             let is_backup = is_shown(&Self::backup_key(key));
-            (is_backup || is_shown(key)).then(|| Claim { encoders: encoders.clone(), is_backup })
+            (is_backup || is_shown(key)).then(|| Claim {
+                encoders: encoders.clone(),
+                is_backup,
+                feed: None,
+            })
         })
     }
 
@@ -70,6 +74,9 @@ impl EncoderDirectory {
         let (name, role) = id.split_once('/').unwrap_or((id, ""));
         let streams = self.streams.read();
         let (key, encoders) = streams.get(name).or(streams.get(""))?;
-        Some((key.clone(), Claim { encoders: encoders.clone(), is_backup: role == BACKUP }))
+        Some((
+            key.clone(),
+            Claim { encoders: encoders.clone(), is_backup: role == BACKUP, feed: None },
+        ))
     }
 }

@@ -26,7 +26,7 @@ pub use self::directory::EncoderDirectory;
 use self::switcher::{Saver, Switcher, Turn};
 use super::SessionQueue;
 use super::operator::Operator;
-use super::sessions::Joint;
+use super::sessions::{FeedStart, Joint};
 use super::source::{Source, TimestampedBytes};
 use crate::clock;
 
@@ -62,6 +62,8 @@ struct State {
     sessions: Option<SessionQueue>,
     switcher: Switcher,
     output: Option<Output>,
+    /// Of the latest to go on air.
+    feed: Option<FeedStart>,
 }
 
 impl State {
@@ -86,6 +88,20 @@ impl Encoders {
     /// How many are connected.
     pub fn count(&self) -> usize {
         self.0.state.lock().switcher.connections().len()
+    }
+
+    pub(super) fn is_for(&self, rendition: u8) -> bool {
+        self.0
+            .state
+            .lock()
+            .sessions
+            .as_ref()
+            .is_some_and(|it| it.rendition == usize::from(rendition))
+    }
+
+    /// What the latest to go on air has said, if that is `swarmcast send`.
+    pub(super) fn feed(&self) -> Option<FeedStart> {
+        self.0.state.lock().feed
     }
 
     /// Ends the input, after all that has been read. Encoders that come later wait for another.
@@ -130,6 +146,8 @@ impl Encoders {
 pub struct Claim {
     pub encoders: Encoders,
     pub is_backup: bool,
+    /// If it is `swarmcast send`.
+    pub feed: Option<FeedStart>,
 }
 
 impl Claim {
@@ -161,7 +179,7 @@ impl Connection {
         shared.opened.wait_while_for(&mut state, |it| it.sessions.is_none(), OPENING_TIME);
         let SessionQueue { operator, rendition, tap, .. } = state.sessions.clone()?;
         if state.switcher.begin(clock::now(), self.number)? {
-            self.go_on_air(state, None)?;
+            self.go_on_air(state, self.claim.feed.and_then(FeedStart::joint))?;
         } else {
             drop(state);
             operator.notify(format!("Another encoder, {}, is held in reserve.", self.route));
@@ -213,18 +231,19 @@ impl Connection {
     ) -> Option<SyncSender<TimestampedBytes>> {
         let sessions = state.sessions.clone()?;
         let ((reads, stream), (end, rest)) = (mpsc::sync_channel(QUEUE), mpsc::channel());
+        state.feed = self.claim.feed;
         state.output = Some(Output { reads: reads.clone(), end });
         drop(state);
         let stream = stream.into_iter().chain(rest.into_iter().flatten()).map(Ok);
         let role = if self.claim.is_backup { ", as the backup" } else { "" };
         let encoders = self.claim.encoders.clone();
-        let number = self.number;
+        let (number, feed) = (self.number, self.claim.feed.map(|it| it.name));
         let call_reserve = Box::new(move |lag| {
             encoders.0.state.lock().switcher.give_up_on(number, lag);
             encoders.count() > 1
         });
         sessions
-            .admit(stream, format!("{}{role}", self.route), joint, Some(call_reserve))
+            .admit(stream, format!("{}{role}", self.route), joint, Some(call_reserve), feed)
             .then_some(reads)
     }
 }

@@ -14,12 +14,12 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swarmcast_proto::IpPrefix;
+use swarmcast_rtmp::{Error, HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES, Session};
 use tokio_rustls::rustls::ServerConfig;
 
-use super::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES};
-use super::tls::TlsLayer;
-use super::{Error, Session, bytes_read};
+use super::tls::{TlsLayer, bytes_read};
 use crate::gateway::Tls;
+use crate::ingest::encoders::Claim;
 use crate::tcp::{ListenerGuard, SentMeter};
 use crate::{Egress, EncoderDirectory};
 
@@ -57,7 +57,7 @@ pub struct Listener {
 pub struct Connection {
     pub stream: TcpStream,
     pub peer: SocketAddr,
-    pub session: Session,
+    pub session: Session<Claim>,
     pub meter: SentMeter,
     tls: Option<TlsLayer>,
     /// Each segment of a stranger's draws an acknowledgement. One that has cost this much is closed.
@@ -196,10 +196,11 @@ impl Listener {
                     if tls.is_some() { Progress::OpeningTls } else { Progress::Opening(0) };
                 let (accepted, deadline) =
                     (Instant::now(), Instant::now() + AUTHENTICATION_TIMEOUT);
+                let streams = self.streams.clone();
                 self.pending.push(Connection {
                     stream,
                     peer,
-                    session: Session::among(self.streams.clone()),
+                    session: Session::admitting(move |key| streams.by_key(key)),
                     meter,
                     tls,
                     max_sent_bytes: 2 * (REPLY_BYTES + FOLLOW_UP_BYTES),
@@ -286,6 +287,12 @@ impl Connection {
             unchanged => unchanged,
         };
         outcome.and(self.take_output().and_then(|output| self.send(&output)))
+    }
+
+    /// See [`Session::tell_progress`].
+    pub fn tell_progress(&mut self, received: u64) -> Result<(), Error> {
+        self.session.tell_progress(received);
+        self.take_output().and_then(|output| self.send(&output))
     }
 
     /// Sends the handshake reply that it has waited for, and returns its length.

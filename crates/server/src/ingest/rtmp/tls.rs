@@ -3,14 +3,13 @@
 //! The client's hello is only parsed until [`TlsLayer::answer`] is called, so the listener decides
 //! when a stranger may cost us a signature and a certificate chain.
 
-use std::io::{ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
 use std::sync::Arc;
 
+use swarmcast_rtmp::Error;
 use tokio_rustls::rustls::server::{Accepted, Acceptor};
 use tokio_rustls::rustls::{self, ServerConfig, ServerConnection};
-
-use super::{Error, bytes_read};
 
 pub enum TlsLayer {
     AwaitingHello(Box<Acceptor>),
@@ -73,5 +72,14 @@ impl TlsLayer {
             }
         }
         Ok(records)
+    }
+}
+
+/// How many bytes a read brought. That is none if a signal cut it short.
+pub fn bytes_read(outcome: io::Result<usize>) -> Result<usize, Error> {
+    match outcome {
+        Ok(len @ 1..) => Ok(len),
+        Err(error) if error.kind() == ErrorKind::Interrupted => Ok(0),
+        _ => Err(Error::Disconnected),
     }
 }

@@ -29,6 +29,11 @@ pub struct Session {
 impl Session {
     /// Marks the input of an encoder that was not on air. Up to release 0.6, those were saved among the others.
     pub const OFF_AIR: u8 = 128;
+
+    /// What the `id`s of all sessions have in common by which one feed was sent, and sent again.
+    pub fn feed_of(id: u64) -> u32 {
+        (id >> 32) as u32
+    }
 }
 
 /// Something that happened in a session.

@@ -23,6 +23,8 @@ const FIRST_BURST_BYTES: f64 = 1_048_576.0;
 pub struct InputTap {
     pub(super) shared: Arc<Shared>,
     pub(super) log_segment: u64,
+    /// See [`Session::feed_of`]. It is set before each session.
+    pub feed: Option<u32>,
 }
 
 impl InputTap {
@@ -63,6 +65,7 @@ impl InputTap {
     pub(super) fn new_session(&self, input: u8, handling: TsHandling) -> Session {
         let random = fresh_seed().ok().and_then(|seed| seed.first_chunk().copied());
         let id = random.map_or(clock::wall().as_nanos() as u64, u64::from_le_bytes);
+        let id = self.feed.map_or(id, |feed| u64::from(feed) << 32 | id >> 32);
         Session { id, input, handling, log_segment: self.log_segment }
     }
 

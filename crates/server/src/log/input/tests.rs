@@ -39,7 +39,7 @@ fn saved(data: &Path) -> Vec<u8> {
 
 #[test]
 fn an_encoder_never_waits_for_a_disk_that_has_hung_for_good_and_the_loss_is_warned_of() {
-    let tap = InputTap { shared: Arc::default(), log_segment: 0 };
+    let tap = InputTap { shared: Arc::default(), log_segment: 0, feed: None };
     let mut input = tap.save(reads(vec![0; QUEUE_BYTES / 100], 120), 0, TsHandling::Package, false);
     assert_eq!((input.by_ref().take(100).count(), tap.warnings()), (100, vec![]));
     assert_eq!((input.count(), tap.warnings()[0].code), (20, "not_recording"));
@@ -47,7 +47,7 @@ fn an_encoder_never_waits_for_a_disk_that_has_hung_for_good_and_the_loss_is_warn
 
 #[test]
 fn nor_does_a_pipe_that_is_live() {
-    let tap = InputTap { shared: Arc::default(), log_segment: 0 };
+    let tap = InputTap { shared: Arc::default(), log_segment: 0, feed: None };
     tap.save(reads(vec![0; QUEUE_BYTES], 1), 0, TsHandling::Carry, false).for_each(drop);
     let live = reads(vec![0; 1_000], 3).inspect(|_| thread::sleep(Duration::from_millis(1)));
     assert_eq!(tap.save(live, 1, TsHandling::Carry, true).count(), 3);
@@ -56,7 +56,7 @@ fn nor_does_a_pipe_that_is_live() {
 #[test]
 fn on_a_small_disk_a_pipe_with_no_pacing_stays_close_to_the_writer() {
     let shared = Arc::new(Shared { disk_bytes: Some(32 << 20), ..Shared::default() });
-    let tap = InputTap { shared, log_segment: 0 };
+    let tap = InputTap { shared, log_segment: 0, feed: None };
     let session = Session { id: 0, input: 0, handling: TsHandling::Carry, log_segment: 0 };
     let shared = tap.shared.clone();
     let pipe = thread::spawn(move || {

@@ -39,7 +39,7 @@ impl WriterThread {
         let shared = Arc::new(Shared { disk_bytes, data: data.clone(), ..Shared::default() });
         shared.news.lock().notices.extend(Forecaster::at_start(&mut space.lock()));
         let segment_bytes = space.lock().segment_bytes();
-        let tap = InputTap { shared: shared.clone(), log_segment };
+        let tap = InputTap { shared: shared.clone(), log_segment, feed: None };
         let writer = Writer {
             data,
             space,

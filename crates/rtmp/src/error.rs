@@ -1,7 +1,5 @@
 //! The ways in which a connection ends.
 
-use std::io;
-
 /// Why an RTMP connection is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -29,13 +27,4 @@ pub enum Error {
     /// A TLS record failed its check.
     #[error("what it sent was altered on its way")]
     Altered,
-}
-
-/// How many bytes a read brought. That is none if a signal cut it short.
-pub(super) fn bytes_read(outcome: io::Result<usize>) -> Result<usize, Error> {
-    match outcome {
-        Ok(len @ 1..) => Ok(len),
-        Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(0),
-        _ => Err(Error::Disconnected),
-    }
 }

@@ -2,14 +2,20 @@
 
 use super::Error;
 
+pub const VERSION: u8 = 3;
+pub const HANDSHAKE_BYTES: usize = 1_536;
+pub const CONTROL_CHUNK_STREAM: u8 = 2;
+pub const COMMAND_CHUNK_STREAM: u8 = 3;
+
 const DEFAULT_CHUNK_BYTES: usize = 128;
 /// Encoders use about five.
 const MAX_CHUNK_STREAMS: usize = 16;
 /// In a header's timestamp field, this says that the real value follows in 32 bits.
 const EXTENDED_TIMESTAMP: u32 = 0xff_ffff;
 
-const SET_CHUNK_SIZE: u8 = 1;
+pub const SET_CHUNK_SIZE: u8 = 1;
 const ABORT: u8 = 2;
+pub const AMF0_COMMAND: u8 = 20;
 
 pub struct Message {
     pub type_id: u8,
@@ -140,9 +146,20 @@ pub fn take_uint(input: &mut &[u8], len: usize) -> Option<u32> {
 
 /// Appends a message with no timestamp, in chunks of the default size.
 pub fn write(out: &mut Vec<u8>, chunk_stream: u8, type_id: u8, message_stream: u32, body: &[u8]) {
-    let [_, len @ ..] = (body.len() as u32).to_be_bytes();
+    write_header(out, chunk_stream, type_id, message_stream, body.len());
+    out.extend(body.chunks(DEFAULT_CHUNK_BYTES).collect::<Vec<_>>().join(&(0xc0 | chunk_stream)));
+}
+
+/// Appends what comes before the first chunk of a message that has `len` bytes.
+pub fn write_header(
+    out: &mut Vec<u8>,
+    chunk_stream: u8,
+    type_id: u8,
+    message_stream: u32,
+    len: usize,
+) {
+    let [_, len @ ..] = (len as u32).to_be_bytes();
     out.extend(
         [&[chunk_stream, 0, 0, 0][..], &len, &[type_id], &message_stream.to_le_bytes()].concat(),
     );
-    out.extend(body.chunks(DEFAULT_CHUNK_BYTES).collect::<Vec<_>>().join(&(0xc0 | chunk_stream)));
 }

@@ -2,15 +2,13 @@
 
 use std::mem;
 
-use swarmcast_proto::Rate;
-
-use super::chunk::{self, ChunkReader, Message, take_uint};
+use super::chunk::{
+    self, AMF0_COMMAND, COMMAND_CHUNK_STREAM, CONTROL_CHUNK_STREAM, ChunkReader, HANDSHAKE_BYTES,
+    Message, VERSION, take_uint,
+};
+use super::feed::{self, FeedOffer};
 use super::{Error, amf, flv};
-use crate::ingest::encoders::{Claim, EncoderDirectory, Encoders};
-use crate::ingest::ladder::CONTAINER_KBPS;
 
-const VERSION: u8 = 3;
-const HANDSHAKE_BYTES: usize = 1_536;
 /// What a client sends first, and must have sent before it is answered: C0 and C1.
 pub const HELLO_BYTES: usize = 1 + HANDSHAKE_BYTES;
 /// What a client may send before it has shown the key: the handshake and a few commands.
@@ -24,17 +22,18 @@ const MAX_DECLARED_KBPS: f64 = 200_000.0;
 const ACKNOWLEDGEMENT: u8 = 3;
 const WINDOW_SIZE: u8 = 5;
 const AMF3_COMMAND: u8 = 17;
-const AMF0_COMMAND: u8 = 20;
 const AGGREGATE: u8 = 22;
-const CONTROL_CHUNK_STREAM: u8 = 2;
-const COMMAND_CHUNK_STREAM: u8 = 3;
 /// The one message stream that we create.
 const MEDIA_STREAM: u32 = 1;
 
-/// Takes the bytes of an RTMP connection, and yields replies and, given the stream key, FLV.
-pub struct Session {
-    streams: EncoderDirectory,
+/// Says what a client is that shows this key, if it may publish.
+type Admit<Claim> = Box<dyn Fn(&[u8]) -> Option<Claim> + Send>;
+
+/// Takes the bytes of an RTMP connection, and yields replies and, given the stream key, a stream.
+pub struct Session<Claim = ()> {
+    admit: Admit<Claim>,
     claim: Option<Claim>,
+    feed: Option<FeedOffer>,
     stage: Stage,
     unparsed: Vec<u8>,
     chunks: ChunkReader,
@@ -44,8 +43,8 @@ pub struct Session {
     /// How often the client wants an acknowledgement, in bytes.
     window: u64,
     replies: Vec<u8>,
-    flv: Vec<u8>,
-    declared_rate: Option<Rate>,
+    stream: Vec<u8>,
+    declared_kbps: Option<f64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,13 +58,19 @@ enum Stage {
 impl Session {
     /// One that lets a client publish under `key`.
     pub fn new(key: &str) -> Self {
-        Self::among(EncoderDirectory::of_one(key, Encoders::default()))
+        // Hashes are compared in constant time.
+        let key = blake3::hash(key.as_bytes());
+        Self::admitting(move |shown| (blake3::hash(shown) == key).then_some(()))
     }
+}
 
-    pub(super) fn among(streams: EncoderDirectory) -> Self {
+impl<Claim> Session<Claim> {
+    /// One that lets a client publish if `admit` makes anything of its key.
+    pub fn admitting(admit: impl Fn(&[u8]) -> Option<Claim> + Send + 'static) -> Self {
         Self {
-            streams,
+            admit: Box::new(admit),
             claim: None,
+            feed: None,
             stage: Stage::AwaitingHello,
             unparsed: Vec::new(),
             chunks: ChunkReader::new(),
@@ -74,8 +79,8 @@ impl Session {
             acknowledged: 0,
             window: u64::MAX,
             replies: Vec::new(),
-            flv: Vec::new(),
-            declared_rate: None,
+            stream: Vec::new(),
+            declared_kbps: None,
         }
     }
 
@@ -84,13 +89,24 @@ impl Session {
         self.stage == Stage::Publishing
     }
 
-    pub(super) fn claim(&self) -> Option<Claim> {
-        self.claim.clone()
+    /// What its key has shown the client to be.
+    pub fn claim(&self) -> Option<&Claim> {
+        self.claim.as_ref()
     }
 
-    /// The rate that the client's metadata names, with the container that we add.
-    pub fn declared_rate(&self) -> Option<Rate> {
-        self.declared_rate
+    /// The rate of picture and sound that the client has named.
+    pub fn declared_kbps(&self) -> Option<f64> {
+        self.declared_kbps
+    }
+
+    /// What it has offered, if it is `swarmcast send`. It then waits for [`Self::tell_progress`].
+    pub fn feed(&self) -> Option<&FeedOffer> {
+        self.feed.as_ref()
+    }
+
+    /// Tells the client how many bytes of its feed we have `received`, on this connection and earlier ones.
+    pub fn tell_progress(&mut self, received: u64) {
+        self.reply(0, feed::PROGRESS, 0.0, [amf::NULL.to_vec(), amf::number(received as f64)]);
     }
 
     /// After an error, send the replies and close the connection.
@@ -121,9 +137,9 @@ impl Session {
         mem::take(&mut self.replies)
     }
 
-    /// More of the published stream, as an FLV file.
-    pub fn take_flv(&mut self) -> Vec<u8> {
-        mem::take(&mut self.flv)
+    /// More of the published stream, as an FLV file. A feed is in whichever container it came.
+    pub fn take_stream(&mut self) -> Vec<u8> {
+        mem::take(&mut self.stream)
     }
 
     fn parse(&mut self, bytes: &[u8]) -> Result<(), Error> {
@@ -164,6 +180,8 @@ impl Session {
             // In practice, AMF0 after a zero.
             AMF3_COMMAND => self.on_command(body.strip_prefix(&[0]).unwrap_or(body))?,
             _ if !self.is_publishing() => {}
+            feed::FEED_BYTES if self.feed.is_some() => self.stream.extend(body),
+            _ if self.feed.is_some() => {}
             AGGREGATE => {
                 let messages = flv::split_aggregate(message).ok_or(Error::Malformed)?;
                 messages.iter().for_each(|it| self.on_media(it));
@@ -175,10 +193,10 @@ impl Session {
 
     fn on_media(&mut self, message: &Message) {
         if message.type_id == flv::SCRIPT {
-            self.declared_rate = rate_in_metadata(&message.body).or(self.declared_rate);
+            self.declared_kbps = kbps_in_metadata(&message.body).or(self.declared_kbps);
         }
         if matches!(message.type_id, flv::AUDIO | flv::VIDEO | flv::SCRIPT) {
-            flv::write_tag(&mut self.flv, message);
+            flv::write_tag(&mut self.stream, message);
         }
     }
 
@@ -200,7 +218,16 @@ impl Session {
             }
             b"publish" if !self.is_publishing() => {
                 let key = body.strip_prefix(amf::NULL).and_then(|mut it| amf::take_string(&mut it));
-                return self.on_publish(key.ok_or(Error::Malformed)?);
+                self.check_key(key.ok_or(Error::Malformed)?)?;
+                self.report(info("status", "NetStream.Publish.Start", "Publishing"));
+                self.stream.extend(flv::HEADER);
+            }
+            _ if name == feed::OFFER.as_bytes() && !self.is_publishing() => {
+                let mut values = body.strip_prefix(amf::NULL).ok_or(Error::Malformed)?;
+                let key = amf::take_string(&mut values).ok_or(Error::Malformed)?;
+                let offer = FeedOffer::parse(values).ok_or(Error::Malformed)?;
+                self.check_key(key)?;
+                (self.declared_kbps, self.feed) = (offer.kbps.filter(is_plausible), Some(offer));
             }
             b"deleteStream" | b"closeStream" | b"play" => return Err(Error::NothingToPublish),
             _ => {}
@@ -208,14 +235,12 @@ impl Session {
         Ok(())
     }
 
-    fn on_publish(&mut self, key: &[u8]) -> Result<(), Error> {
-        self.claim = self.streams.by_key(key);
+    fn check_key(&mut self, key: &[u8]) -> Result<(), Error> {
+        self.claim = (self.admit)(key);
         if self.claim.is_none() {
             self.report(info("error", "NetStream.Publish.BadName", "Wrong key"));
             return Err(Error::WrongKey);
         }
-        self.report(info("status", "NetStream.Publish.Start", "Publishing"));
-        self.flv.extend(flv::HEADER);
         self.stage = Stage::Publishing;
         Ok(())
     }
@@ -231,11 +256,13 @@ impl Session {
 }
 
 /// An encoder that aims at a quality and not at a rate names none for its video, or zero.
-fn rate_in_metadata(script: &[u8]) -> Option<Rate> {
-    let kbps =
-        |key| amf::find_number(script, key).filter(|it| (1.0..MAX_DECLARED_KBPS).contains(it));
-    let media = kbps("videodatarate")? + kbps("audiodatarate").unwrap_or(0.0);
-    Some(Rate::kbps(media.round() as u64 + CONTAINER_KBPS))
+fn kbps_in_metadata(script: &[u8]) -> Option<f64> {
+    let kbps = |key| amf::find_number(script, key).filter(is_plausible);
+    Some(kbps("videodatarate")? + kbps("audiodatarate").unwrap_or(0.0))
+}
+
+fn is_plausible(kbps: &f64) -> bool {
+    (1.0..MAX_DECLARED_KBPS).contains(kbps)
 }
 
 fn info(level: &str, code: &str, description: &str) -> Vec<u8> {
@@ -275,11 +302,11 @@ mod tests {
     fn metadata_declares_a_rate_only_if_it_names_a_plausible_one_for_the_video() {
         let declared = |video| {
             let (video, audio) = (amf::number(video), amf::number(160.0));
-            rate_in_metadata(
+            kbps_in_metadata(
                 &[&b"\0\x0dvideodatarate"[..], &video, b"\0\x0daudiodatarate", &audio].concat(),
             )
         };
-        assert_eq!(declared(2_500.0), Some(Rate::kbps(2_660 + CONTAINER_KBPS)));
+        assert_eq!(declared(2_500.0), Some(2_660.0));
         assert_eq!([0.0, -1.0, f64::NAN, 1e30].map(declared), [None; 4]);
     }
 
@@ -288,7 +315,7 @@ mod tests {
         let (mut session, mut video) = (after_handshake(), Vec::new());
         chunk::write(&mut video, 6, flv::VIDEO, 1, b"frame");
         assert_eq!(session.handle_input(&[video, publish("kex")].concat()), Err(Error::WrongKey));
-        assert!(!session.is_publishing() && session.take_flv().is_empty());
+        assert!(!session.is_publishing() && session.take_stream().is_empty());
     }
 
     #[test]
@@ -311,7 +338,7 @@ mod tests {
         {
             flv::write_tag(&mut expected, &Message { type_id, timestamp_ms, body: body.to_vec() });
         }
-        assert_eq!(session.take_flv(), expected);
+        assert_eq!(session.take_stream(), expected);
     }
 
     #[test]
@@ -327,7 +354,7 @@ mod tests {
         let published = |body: &[u8]| {
             let (mut session, mut input) = (after_handshake(), publish("key"));
             chunk::write(&mut input, 6, AGGREGATE, 1, body);
-            session.handle_input(&input).map(|()| session.take_flv())
+            session.handle_input(&input).map(|()| session.take_stream())
         };
         assert_eq!(published(&tags(0x1ff_fff0)), Ok([flv::HEADER, &tags(0)].concat()));
         assert_eq!(published(&tags(0)[..40]), Err(Error::Malformed));

@@ -1,0 +1,162 @@
+//! The last half minute of one encoder's stream, and the places in it at which an origin can begin.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use swarmcast_media::{HeaderKeeper, InputError, MediaTime, Splitter};
+use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_rtmp::Resend;
+
+pub const KEPT: TimeDelta = TimeDelta::secs(30);
+/// Half a minute at 70 Mbit/s.
+const MAX_BYTES: u64 = 256 << 20;
+/// An origin that dies may not have logged the last of what it has confirmed.
+const UNLOGGED: TimeDelta = TimeDelta::secs(2);
+/// An encoder may begin with a backlog. Until it has run for this long, the origin must judge its age.
+const SETTLING: TimeDelta = TimeDelta::secs(2);
+
+/// A [`Feed`] that one thread writes and others read. Nothing waits for a reader.
+#[derive(Default)]
+pub struct SharedFeed {
+    feed: Mutex<Feed>,
+    changed: Condvar,
+}
+
+impl SharedFeed {
+    pub fn lock(&self) -> MutexGuard<'_, Feed> {
+        self.feed.lock()
+    }
+
+    pub fn change<T>(&self, change: impl FnOnce(&mut Feed) -> T) -> T {
+        let outcome = change(&mut self.lock());
+        self.changed.notify_all();
+        outcome
+    }
+
+    /// Waits for no longer than `patience` until it has bytes beyond `offset`.
+    pub fn wait_beyond(&self, offset: u64, patience: Duration) {
+        self.changed.wait_while_for(&mut self.lock(), |it| it.len <= offset, patience);
+    }
+}
+
+/// Offsets count bytes from the start of the stream.
+#[derive(Default)]
+pub struct Feed {
+    reads: VecDeque<Read>,
+    /// How many bytes have come.
+    pub len: u64,
+    starts: VecDeque<Start>,
+    headers: HeaderKeeper,
+    /// Where a reader could take up the stream, as of the last read.
+    entry: Entry,
+    splitter: Splitter,
+    began: Option<Instant>,
+    /// How far the pictures' clock has got, and when that came.
+    latest: Option<(MediaTime, Instant)>,
+    pub kbps: Option<f64>,
+    pub ended: Option<Instant>,
+}
+
+struct Read {
+    /// No other has the same.
+    came: Instant,
+    offset: u64,
+    bytes: Vec<u8>,
+    /// The last before its first byte.
+    entry: Entry,
+}
+
+/// A place at which a reader can begin, and the headers that it needs first.
+#[derive(Clone, Default)]
+pub struct Entry {
+    pub offset: u64,
+    pub headers: Arc<[u8]>,
+}
+
+/// An entry just before a keyframe.
+#[derive(Clone)]
+pub struct Start {
+    pub entry: Entry,
+    came: Instant,
+    time: MediaTime,
+}
+
+impl Feed {
+    /// Fails if the stream is in no container that an origin takes.
+    pub fn push(&mut self, now: Instant, bytes: Vec<u8>) -> Result<(), InputError> {
+        let came = self.reads.back().map_or(now, |it| now.max(it.came + TimeDelta::micros(1)));
+        let (offset, entry) = (self.len, self.entry.clone());
+        if let Some(place) = self.headers.push(&bytes).filter(|&it| offset + it as u64 > 0) {
+            self.entry =
+                Entry { offset: offset + place as u64, headers: self.headers.headers().into() };
+        }
+        let pieces = self.splitter.push(came, &bytes)?;
+        self.splitter.take_events();
+        self.began.get_or_insert(came);
+        self.len += bytes.len() as u64;
+        self.reads.push_back(Read { came, offset, bytes, entry });
+        for piece in pieces {
+            if piece.is_discontinuity {
+                self.latest = None;
+            }
+            let Some((&time, &last)) = piece.decode_times.first().zip(piece.decode_times.last())
+            else {
+                continue;
+            };
+            if let Ok(nth) = self.reads.binary_search_by_key(&piece.came, |it| it.came)
+                && piece.start.is_some()
+                // The origin dates a start by the first of its pictures, so one read has one start.
+                && self.starts.back().is_none_or(|it| it.came < piece.came)
+            {
+                // The first takes the sound that leads it, too.
+                let entry = if self.starts.is_empty() { &self.reads[0] } else { &self.reads[nth] };
+                self.starts.push_back(Start { entry: entry.entry.clone(), came: piece.came, time });
+            }
+            self.latest = Some((last, piece.came));
+        }
+        let is_old = |it: &Read| came - it.came > KEPT || self.len - it.offset > MAX_BYTES;
+        self.reads.drain(..self.reads.partition_point(is_old));
+        let oldest = self.oldest();
+        self.starts.drain(..self.starts.partition_point(|it| it.entry.offset < oldest));
+        Ok(())
+    }
+
+    /// The offset of the first byte that is kept.
+    pub fn oldest(&self) -> u64 {
+        self.reads.front().map_or(self.len, |it| it.offset)
+    }
+
+    /// The bytes from `offset` to the end of their read, which are none at the end of the stream.
+    /// `None` if they are no longer kept.
+    pub fn read_at(&self, offset: u64) -> Option<&[u8]> {
+        let read = self.read_with(offset)?;
+        read.bytes.get(usize::try_from(offset - read.offset).ok()?..)
+    }
+
+    fn read_with(&self, offset: u64) -> Option<&Read> {
+        self.reads.get(self.reads.partition_point(|it| it.offset <= offset).checked_sub(1)?)
+    }
+
+    /// Where to begin for an origin that has lost its connection and its memory, and had `confirmed` so much.
+    pub fn start_for(&self, confirmed: u64) -> Option<Start> {
+        let logged = self.read_with(confirmed).map_or(Instant::LONG_AGO, |it| it.came - UNLOGGED);
+        self.starts.iter().rfind(|it| it.came <= logged).or(self.starts.front()).cloned()
+    }
+
+    /// What the origin must know of a `start`, so that it does not take old video for new, or broadcast
+    /// again what it has been `sent` up to that offset.
+    pub fn resend(&self, now: Instant, start: &Start, sent: u64) -> Option<Resend> {
+        let sent = sent.checked_sub(1).and_then(|it| self.read_with(it)).map(|it| it.came);
+        self.began.filter(|&it| now - it >= SETTLING || sent.is_some())?;
+        // It may have reached us late, as the pictures since then show. A jump in their clock shows nothing.
+        let by_timestamps = self.latest.and_then(|(time, came)| {
+            let since = TimeDelta::micros(time.ticks_after(start.time) * 100 / 9);
+            (since < KEPT * 10).then_some(came - since)
+        });
+        let made = by_timestamps.map_or(start.came, |it| it.min(start.came));
+        let age = |then: Instant| Duration::from_micros((now - then).as_micros().max(0) as u64);
+        Some(Resend { ticks: start.time.ticks(), age: age(made), sent_age: sent.map(age) })
+    }
+}

@@ -1,0 +1,184 @@
+//! Delivers each feed to one origin, over as many connections as that takes.
+//!
+//! An origin that remembers the feed is sent the rest, from the very byte. One that has restarted is
+//! sent it from a keyframe before the end of its log, and finds that end by itself.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use swarmcast_node::{clock, fresh_seed};
+use swarmcast_rtmp::FeedOffer;
+
+use super::connection::{Connection, Failure};
+use super::destination::Destination;
+use super::feed::{Entry, KEPT, SharedFeed};
+
+/// Viewers' pictures stand still for this long after a restart.
+const RETRY: Duration = Duration::from_millis(100);
+/// An origin that is there and refuses us is tried less often.
+const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(1);
+/// How often the origin's reports are read while the encoder is silent.
+const IDLE: Duration = Duration::from_millis(20);
+
+/// Fails if the `origin` is there and will never take a feed. One that is away may come later.
+pub fn check(origin: &Destination) -> Result<()> {
+    let answer = Connection::open(origin).and_then(|mut connection| {
+        connection.client.offer(&origin.key, &FeedOffer::default());
+        connection.await_answer()
+    });
+    match answer {
+        Ok(_) => tracing::info!("{origin} is ready."),
+        Err(why @ (Failure::WrongKey | Failure::Certificate(_))) => bail!("{origin}: {why}"),
+        Err(why) => tracing::warn!("Cannot reach {origin} yet: {why}."),
+    }
+    Ok(())
+}
+
+pub struct Uplink {
+    origin: Destination,
+    /// The last failure, so that each is told once.
+    trouble: Option<String>,
+}
+
+/// How far one feed has got.
+#[derive(Default)]
+struct Delivery {
+    /// The name under which the origin may remember it, and where it began there.
+    session: Option<(String, Entry)>,
+    /// The offsets up to which the origin has had it, and may have.
+    confirmed: u64,
+    sent: u64,
+}
+
+/// How a connection ended, if it did not fail.
+enum Outcome {
+    Delivered,
+    /// It needs bytes that are no longer kept.
+    LeftBehind,
+}
+
+impl Uplink {
+    pub fn new(origin: Destination) -> Self {
+        Self { origin, trouble: None }
+    }
+
+    /// Fails if the origin lacks the end of the last feed.
+    pub fn run(mut self, feeds: &Receiver<Arc<SharedFeed>>) -> Result<()> {
+        let mut is_whole = true;
+        for feed in feeds {
+            is_whole = self.deliver(&feed)?;
+        }
+        ensure!(is_whole, "{} was not sent the end of the stream", self.origin);
+        Ok(())
+    }
+
+    /// Returns whether the origin got its end.
+    fn deliver(&mut self, feed: &SharedFeed) -> Result<bool> {
+        let mut delivery = Delivery::default();
+        loop {
+            let (has_start, ended) = {
+                let feed = feed.lock();
+                (feed.start_for(0).is_some(), feed.ended)
+            };
+            match ended {
+                Some(ended) if clock::now() - ended > KEPT => return Ok(false),
+                Some(_) if !has_start && delivery.session.is_none() => return Ok(true),
+                None if !has_start && delivery.session.is_none() => {
+                    thread::sleep(IDLE);
+                    continue;
+                }
+                _ => {}
+            }
+            match self.connect(feed, &mut delivery, hex::encode(&fresh_seed()?[..16])) {
+                Ok(Outcome::Delivered) => return Ok(true),
+                Ok(Outcome::LeftBehind) => {
+                    tracing::warn!(
+                        "{} is too far behind, so it skips to the present.",
+                        self.origin
+                    );
+                    (delivery.session, delivery.confirmed) = (None, feed.lock().len);
+                }
+                Err(why) => {
+                    let text = why.to_string();
+                    if self.trouble.replace(text.clone()) != Some(text) {
+                        tracing::warn!("Trying {} again: {why}.", self.origin);
+                    }
+                    let is_refusal = matches!(why, Failure::WrongKey | Failure::Certificate(_));
+                    thread::sleep(if is_refusal { RETRY_AFTER_REFUSAL } else { RETRY });
+                }
+            }
+        }
+    }
+
+    /// The feed goes by `new_id` unless it has a name at the origin already.
+    fn connect(
+        &mut self,
+        feed: &SharedFeed,
+        delivery: &mut Delivery,
+        new_id: String,
+    ) -> Result<Outcome, Failure> {
+        let mut connection = Connection::open(&self.origin)?;
+        let (start, offer) = {
+            let feed = feed.lock();
+            let start = feed.start_for(delivery.confirmed);
+            let resend = start.as_ref().and_then(|it| feed.resend(clock::now(), it, delivery.sent));
+            let id = delivery.session.as_ref().map_or(new_id, |(id, _)| id.clone());
+            (start, FeedOffer { id, kbps: feed.kbps, resend })
+        };
+        connection.client.offer(&self.origin.key, &offer);
+        let received = connection.await_answer()?;
+        let remembered = delivery.session.take().filter(|_| received > 0).map(|(_, entry)| entry);
+        let Some(entry) = remembered.or(start.map(|it| it.entry)) else {
+            return Ok(Outcome::LeftBehind);
+        };
+        delivery.session = Some((offer.id, entry.clone()));
+        self.trouble = None;
+        tracing::info!("Sending to {}.", self.origin);
+        let outcome = send(&mut connection, feed, &entry, received, delivery)?;
+        connection.client.end();
+        // If we closed first, with its reports unread, the reset could overtake the end.
+        while connection.exchange().is_ok() {
+            thread::sleep(IDLE);
+        }
+        Ok(outcome)
+    }
+}
+
+/// Sends the `feed` to an origin that has `received` so many bytes of it, counting from the headers of its `entry`.
+fn send(
+    connection: &mut Connection,
+    feed: &SharedFeed,
+    entry: &Entry,
+    received: u64,
+    Delivery { confirmed, sent, .. }: &mut Delivery,
+) -> Result<Outcome, Failure> {
+    let offset_of = |received: u64| {
+        entry.offset.saturating_add(received.saturating_sub(entry.headers.len() as u64))
+    };
+    let mut offset = offset_of(received);
+    connection.client.begin();
+    connection.client.send(entry.headers.get(received as usize..).unwrap_or_default());
+    loop {
+        let has_room = connection.exchange()?;
+        if let Some(received) = connection.client.take_progress() {
+            *confirmed = offset_of(received).max(*confirmed);
+        }
+        let held = feed.lock();
+        let Some(bytes) = held.read_at(offset) else { return Ok(Outcome::LeftBehind) };
+        if held.ended.is_some() && offset == held.len && *confirmed >= held.len {
+            return Ok(Outcome::Delivered);
+        }
+        if has_room {
+            connection.client.send(bytes);
+            offset += bytes.len() as u64;
+            *sent = offset.max(*sent);
+            if bytes.is_empty() {
+                drop(held);
+                feed.wait_beyond(offset, IDLE);
+            }
+        }
+    }
+}
