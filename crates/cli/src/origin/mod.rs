@@ -359,8 +359,10 @@ pub fn assemble(
     let recorder = Recorder::start(log, socket.beneath().waker());
     let disk = DiskWatch::start(folder.clone(), args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
-    let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin);
     origin.set_server_key(&server_key);
+    let recent = swarmcast_server::log::recent(&folder, &stream);
+    recent.iter().for_each(|it| ingest.note_logged(it.bytes()));
+    let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin, &recent);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {
         origin.set_max_feed_lag(TimeDelta::secs(seconds.into()));

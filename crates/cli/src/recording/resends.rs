@@ -40,9 +40,7 @@ pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
             *earlier = nth;
             continue;
         }
-        let takes = [*earlier, nth].map(|it| groups[it].id.take);
-        groups[*earlier].twins.push((takes[1], 0));
-        groups[nth].twins.push((takes[0], 0));
+        groups[nth].twin = Some((groups[*earlier].id.take, 0));
         let is_better = wholeness(&groups[nth]) > wholeness(&groups[*earlier]);
         let worse = if is_better { std::mem::replace(earlier, nth) } else { nth };
         spare.push(groups[worse].id);

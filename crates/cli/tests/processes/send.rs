@@ -1,5 +1,6 @@
 //! `swarmcast send`, between real ffmpeg and real origins.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Read};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -7,12 +8,12 @@ use std::process::Stdio;
 use std::thread;
 
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::Value;
 
 use crate::certificates::openssl;
 use crate::ingest::{listening, pictures_of_both_exports};
 use crate::rig::*;
-use crate::serve::{Served, text};
+use crate::serve::{TOKEN, text};
 
 const KEY: &str = "the-stream-key";
 
@@ -130,16 +131,34 @@ fn it_verifies_the_origins_certificate() {
 }
 
 #[test]
-fn it_feeds_a_match_of_serve() {
+fn a_match_of_serve_goes_on_from_the_next_generation_after_a_restart() {
     let (_turn, rig) = (take_turn(), Rig::new());
-    let server = Served::start(&rig, "data", "");
-    let (derby, footage) = (server.put("derby", &json!({})), Footage::shoot(&rig, 1));
-    let flags = format!("--to {}", breaking_path(text(&derby["publish"]["main"]), 400_000));
+    let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let start = |listen: &str| {
+        let flags = format!("--cap 40Mbit --api-token {TOKEN} --input rtmp://{free}");
+        let server = rig.spawn(&format!("serve --data data --listen {listen} {flags}"));
+        server.wait_to_say("Ready.");
+        server
+    };
+    let (mut server, footage) = (start("127.0.0.1:0"), Footage::shoot(&rig, 1));
+    wait_until("it has an API", || rig.path("data/api-address").exists());
+    let derby: Value =
+        serde_json::from_slice(&rig.output_of("stream add derby --data data --json")).unwrap();
+    let (link, flags) = (text(&derby["link"]), format!("--to {}", text(&derby["publish"]["main"])));
     let _processes = piped(&rig, &footage, 100, "flv", &flags);
-    let viewers = [Viewer::recording(text(&derby["link"]), "")];
+    let viewers = [Viewer::recording(link, "")];
+    watch_on(&viewers, 30);
+    server.signal(Signal::KILL);
+    server.exit();
+    let _server = start(link.split(['@', ',', '/', '?']).nth(3).unwrap());
     watch_on(&viewers, 40);
     assert!(!viewers[0].has_reported("skipped"));
-    assert_eq!(server.process.said().matches("An encoder connected").count(), 1);
+    let played = viewers[0].played();
+    let numbers = Vec::from_iter(played.iter().map(|it| it.generation.rsplit_once('-').unwrap()));
+    assert_ne!(numbers[0].0, numbers[numbers.len() - 1].0, "it is a new term");
+    assert!(numbers.is_sorted_by(|a, b| a.1 < b.1), "it is the same epoch: {numbers:?}");
+    let hashes = BTreeSet::from_iter(played.iter().map(|it| &it.hash));
+    assert_eq!(hashes.len(), played.len());
 }
 
 #[test]

@@ -684,6 +684,11 @@ impl Ingest {
         self.encoders.iter().find(is_own)?.feed()?.sent_until
     }
 
+    /// Whether its latest encoder is `swarmcast send`, which would send the last seconds again after a restart.
+    pub fn is_resent(&self) -> bool {
+        self.encoders.iter().any(|it| it.feed().is_some())
+    }
+
     /// What has had to be left out.
     pub fn damage(&self) -> Damage {
         self.damage.iter().fold(Damage::default(), |total, &it| total + it)

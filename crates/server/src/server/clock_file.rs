@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, thread};
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::{Instant, Origin, RunClock};
+use swarmcast_proto::{Generation, Instant, Origin, RunClock};
 
 use crate::clock;
 
@@ -45,18 +45,22 @@ pub struct ClockFile {
 }
 
 impl ClockFile {
-    /// Ties a new `origin` to the last run in its data `folder`, if that had the same clock.
-    pub fn open(folder: &Path, origin: &mut Origin) -> Self {
+    /// Ties a new `origin` to the last run in its data `folder`, if that had the same clock, and gives it
+    /// the `recent` end of its log.
+    pub fn open(folder: &Path, origin: &mut Origin, recent: &[Generation]) -> Self {
         let path = folder.join(FILE);
-        if let Some(earlier) = fs::read_to_string(&path).ok().and_then(|it| parse(&it)) {
-            origin.follow_run(earlier);
+        let earlier = fs::read_to_string(&path).ok().and_then(|it| parse(&it));
+        if !earlier.is_some_and(|it| origin.resume(clock::now(), it, recent)) {
+            earlier.into_iter().for_each(|it| origin.follow_run(it));
+            origin.recall(recent);
         }
         Self { path, saved: None, writer: None }
     }
 
     /// Saves any change, on a thread, since a disk can stall.
-    pub(super) fn update(&mut self, origin: &Origin) {
-        let run = origin.run_clock();
+    pub(super) fn update(&mut self, origin: &Origin, is_resent: bool) {
+        let mut run = origin.run_clock();
+        run.is_resent = is_resent;
         if origin.objects().oldest(0).is_some()
             && self.writer.as_ref().is_none_or(thread::JoinHandle::is_finished)
             && self.saved.replace(run) != Some(run)

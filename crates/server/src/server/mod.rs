@@ -232,7 +232,9 @@ impl Server {
             self.driver.role_mut().set_wall_clock(now, unix_s);
         }
         self.pipeline.serve_objects(self.driver.role_mut());
-        self.clock_file.update(self.driver.role());
+        if let Some(is_resent) = self.pipeline.is_resent() {
+            self.clock_file.update(self.driver.role(), is_resent);
+        }
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())
     }

@@ -236,6 +236,11 @@ impl Pipeline {
         self.objects.rewind()
     }
 
+    /// See [`Ingest::is_resent`]. `None` until there has been input.
+    pub(super) fn is_resent(&self) -> Option<bool> {
+        (self.read_bytes > 0).then(|| self.ingest.as_ref().is_some_and(Ingest::is_resent))
+    }
+
     pub(super) fn notices(&self) -> impl Iterator<Item = String> {
         self.ingest.iter().flat_map(Ingest::notices)
     }

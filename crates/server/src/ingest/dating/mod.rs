@@ -313,7 +313,9 @@ impl Dater {
 
     fn begin(&mut self, now: Instant, came: Instant) {
         self.opened = Some(came);
-        let reached = self.dates.of(came - TimeDelta::micros(1));
+        let is_first = self.dates.0.lock().by_timestamps.0.is_empty();
+        let reached =
+            if is_first { Instant::LONG_AGO } else { self.dates.of(came - TimeDelta::micros(1)) };
         let date = self.first.map(|(_, date)| date);
         self.lag = date.map_or(TimeDelta::ZERO, |it| now - it);
         self.dates.note(Entry { came, date: date.unwrap_or(Instant::NEVER) });
