@@ -1210,6 +1210,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4400. The shipped servers behind a gateway](4400-the-shipped-servers-behind-a-gateway.md)
 - [4600. HLS is a function of the log](4600-hls-from-the-log.md)
 - [4650. Cuts by content](4650-cuts-by-content.md)
+- [4651. Sending again](4651-sending-again.md)
 - [4700. Two packagers have two clocks and two counts](4700-two-packagers-have-two-clocks.md)
 - [4701. Two showings, or a wrong clock](4701-two-showings-or-a-wrong-clock.md)
 - [4750. Pictures that ffmpeg holds](4750-pictures-that-ffmpeg-holds.md)
