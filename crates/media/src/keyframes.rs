@@ -25,11 +25,13 @@ pub struct Keyframe {
 impl Keyframe {
     /// The one that `part` begins.
     pub fn at(part: &Part) -> Option<Self> {
-        if !part.keyframe {
-            return None;
-        }
-        if part.container() == Container::Mp4 {
-            let (init, sample, picture) = first_sample(&part.bytes)?;
+        part.keyframe.then(|| Self::of(&part.bytes))?
+    }
+
+    /// The one that these `bytes` are known to begin with. In MP4 its chunk must be whole.
+    pub fn of(bytes: &[u8]) -> Option<Self> {
+        if bytes.first() != Some(&ts::SYNC) {
+            let (init, sample, picture) = first_sample(bytes)?;
             let is_open = match &init.track(sample.kind)?.codec {
                 Codec::H264(config) => h264::is_open(config.units(&picture)),
                 Codec::Other(name) => {
@@ -39,8 +41,8 @@ impl Keyframe {
             };
             return Some(Self { due: MediaTime::from_ticks(sample.dts), is_open });
         }
-        let (codec, pid) = ts::leading_stream(&part.bytes)?;
-        let packets = part.bytes.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == pid);
+        let (codec, pid) = ts::leading_stream(bytes)?;
+        let packets = bytes.as_chunks().0.iter().map(Packet).filter(|it| it.pid() == pid);
         let mut packets = packets.skip_while(|it| it.dts_and_pts().is_none()).peekable();
         let due = MediaTime::from_ticks(packets.peek()?.dts_and_pts()?.0);
         let pes = Vec::from_iter(packets.flat_map(Packet::payload).take(MAX_BYTES).copied());

@@ -45,6 +45,7 @@ mod picture_reader;
 mod recent_pictures;
 mod remuxer;
 mod saved_reader;
+pub mod sequel;
 mod shape;
 mod sound_clock;
 mod sound_guide;

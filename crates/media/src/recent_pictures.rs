@@ -6,6 +6,8 @@ use std::collections::VecDeque;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::frame::millis;
+use crate::mp4::boxes;
+use crate::sequel::{InputMark, Marker};
 use crate::ts::{Packet, PesEnd};
 use crate::{MediaTime, Piece, Splitter};
 
@@ -19,6 +21,8 @@ const SOUND_PATIENCE: TimeDelta = TimeDelta::millis(2_500);
 const UNMARKED_PATIENCE: TimeDelta = TimeDelta::millis(1_200);
 /// Every picture that is due this long before the sound has come, or never will in time.
 const SOUND_LEAD_TICKS: i64 = millis(1_200);
+/// The header of a PES packet or an FLV tag, which has the timestamp, is shorter than this.
+const HEADER_BYTES: usize = 32;
 
 /// One picture's bytes, or in MP4 one chunk's.
 struct Coded {
@@ -61,6 +65,7 @@ pub struct RecentPictures {
     is_reordered: bool,
     sound_came: Option<Instant>,
     lone_sound: Option<MediaTime>,
+    marker: Marker,
 }
 
 impl RecentPictures {
@@ -105,6 +110,11 @@ impl RecentPictures {
     /// When each is shown, in the order of decoding.
     pub fn times(&self) -> impl DoubleEndedIterator<Item = MediaTime> {
         self.coded.iter().flat_map(|it| &it.frames).copied()
+    }
+
+    /// One of its latest keyframes, once any is whole.
+    pub fn mark(&self) -> Option<InputMark> {
+        self.marker.mark()
     }
 
     /// Whether any sound has come.
@@ -165,6 +175,14 @@ impl RecentPictures {
     }
 
     fn begin(&mut self, headers: Option<Vec<u8>>, frames: Vec<MediaTime>) {
+        if let Some(Coded { headers: Some(_), bytes, frames }) = self.coded.back() {
+            let packets = bytes.as_chunks().0.iter().map(Packet);
+            let picture = match self.end {
+                Some(_) => packets.flat_map(Packet::payload).copied().collect(),
+                None => boxes::find(bytes, &[b"mdat"]).unwrap_or(bytes).to_vec(),
+            };
+            self.marker.push(picture.get(HEADER_BYTES..).unwrap_or_default(), frames[0]);
+        }
         if headers.is_some() || !self.coded.is_empty() {
             self.coded.push_back(Coded { headers, bytes: Vec::new(), frames });
         }

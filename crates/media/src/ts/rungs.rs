@@ -32,6 +32,16 @@ pub struct RungFormat {
     pub level: u8,
 }
 
+impl RungFormat {
+    /// From the first bytes of a keyframe, with start codes.
+    pub(crate) fn of(keyframe: &[u8]) -> Option<Self> {
+        let mut units = h264::split_annex_b(keyframe).into_iter();
+        let sps = h264::parse_sps(units.find(|it| h264::unit_type(it) == h264::SPS)?)?;
+        let (width, height) = sps.pixel_dimensions().ok()?;
+        Some(Self { width, height, level: sps.level_idc })
+    }
+}
+
 impl RungPictures {
     /// Moves it to another `time`.
     pub fn move_to(&mut self, time: MediaTime) {
@@ -44,11 +54,7 @@ impl RungPictures {
     pub fn formats(&self) -> Option<Vec<RungFormat>> {
         let format = |packets: &Vec<u8>| {
             let packets = packets.as_chunks().0.iter().take(HEADER_PACKETS).map(Packet);
-            let start = Vec::from_iter(packets.flat_map(Packet::payload).copied());
-            let mut units = h264::split_annex_b(&start).into_iter();
-            let sps = h264::parse_sps(units.find(|it| h264::unit_type(it) == h264::SPS)?)?;
-            let (width, height) = sps.pixel_dimensions().ok()?;
-            Some(RungFormat { width, height, level: sps.level_idc })
+            RungFormat::of(&Vec::from_iter(packets.flat_map(Packet::payload).copied()))
         };
         self.rungs.iter().map(format).collect()
     }

@@ -176,35 +176,59 @@ fn a_standby_that_is_not_told_how_far_its_encoder_can_lag_warns_and_repeats_noth
     }
 }
 
-/// The origin has just been lost, and nothing shows the lag of the standby's own encoder.
-fn lost_beside_an_unlike_encoder(lag_s: i64, declared_s: Option<i64>) -> Swarm {
+/// The origin has just been lost, and only decoding could show the lag of the standby's own encoder.
+/// That fails unless the video `is_comparable`.
+fn lost_beside_an_unlike_encoder(
+    lag_s: i64,
+    declared_s: Option<i64>,
+    is_comparable: bool,
+) -> Swarm {
     let mut swarm = pair_with(2, |_| {});
     swarm.start_origin(STANDBY, None, WALL_CLOCK);
     (swarm.promises.late, swarm.promises.repeats) = (Some(Default::default()), Some(0));
     let (standby, studio) = swarm.origin_at(STANDBY);
     declared_s.into_iter().for_each(|it| standby.role.set_max_feed_lag(TimeDelta::secs(it)));
     studio.has_own_encoder = true;
+    studio.compared_lag = is_comparable.then_some(TimeDelta::secs(lag_s + 1));
     studio.connect_with_lag(TimeDelta::secs(lag_s));
     swarm.run(TimeDelta::secs(lag_s + 9));
     swarm.hosts.remove(&ORIGIN);
     swarm
 }
 
-#[test]
-#[should_panic = "known issue"]
-fn a_takeover_by_an_encoder_of_unknown_lag_skips_no_more_than_8_s() {
-    let mut swarm = lost_beside_an_unlike_encoder(2, None);
+fn is_back_after_8_s(is_comparable: bool) -> bool {
+    let mut swarm = lost_beside_an_unlike_encoder(2, None, is_comparable);
     swarm.run(TimeDelta::millis(11_500));
     let is_back = swarm.audience.iter().all(|&it| swarm.is_playing(it));
     swarm.run(TimeDelta::secs(22));
     swarm.assert_all_play();
-    assert!(is_back, "known issue: it skips 30 s");
+    is_back
+}
+
+#[test]
+fn a_takeover_by_an_encoder_of_unknown_lag_skips_no_more_than_8_s() {
+    assert!(is_back_after_8_s(true));
 }
 
 #[test]
 #[should_panic = "known issue"]
+fn nor_does_it_skip_more_if_the_two_encoders_video_cannot_be_compared() {
+    assert!(is_back_after_8_s(false), "known issue: it skips 30 s");
+}
+
+#[test]
 fn a_standby_that_lags_by_more_than_it_is_told_repeats_nothing() {
-    let mut swarm = lost_beside_an_unlike_encoder(14, Some(8));
+    let mut swarm = lost_beside_an_unlike_encoder(14, Some(8), true);
+    // It has nothing new for 14 s.
+    swarm.run(TimeDelta::secs(20));
+    assert_all_follow(&swarm, STANDBY);
+    assert_eq!(swarm.promises.repeats, Some(0));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn nor_does_it_repeat_any_if_the_two_encoders_video_cannot_be_compared() {
+    let mut swarm = lost_beside_an_unlike_encoder(14, Some(8), false);
     assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: it repeats the excess");
 }
 

@@ -4,9 +4,8 @@
 //! stops, a short-lived ffmpeg is given the input again from a keyframe, and encodes just those. The
 //! ladder's own goes on with the sound, and its pictures are taken again from its next keyframe.
 
-use std::io::Write;
+use std::mem;
 use std::sync::Arc;
-use std::{mem, thread};
 
 use parking_lot::Mutex;
 use swarmcast_media::ts::{LadderUnit, RungFormat, RungPictures, RungReader, RungWriter};
@@ -239,13 +238,8 @@ impl HeldPictures {
         let selection = Selection { ticks, formats: self.formats.as_deref() };
         let encoding = ladder::options_for_some(&self.ladder, selection);
         let options = format!("{strictness}{} {encoding}", self.read_options);
-        let (mut stdin, mut ffmpeg) = Ffmpeg::spawn_beside_ladder(&options, &self.operator)?;
-        ffmpeg.reads_file = true;
-        thread::spawn(move || stdin.write_all(&stream));
-        let (mut reader, mut units) = (RungReader::new(self.ladder.len()), Vec::new());
-        for read in ffmpeg {
-            units.extend(reader.push(&read?.1));
-        }
+        let mut reader = RungReader::new(self.ladder.len());
+        let units = reader.push(&Ffmpeg::convert(&options, stream, &self.operator)?);
         let mut made = Vec::new();
         for unit in units.into_iter().chain(reader.finish()) {
             match unit {

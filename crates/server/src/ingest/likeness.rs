@@ -59,8 +59,17 @@ struct Fit {
 impl Likeness {
     /// `None` if ffmpeg cannot decode both's pictures or both's sound. It takes seconds.
     pub fn of(own: &Excerpt, other: &Excerpt) -> Option<Self> {
+        Self::by(&[PICTURE, SOUND], own, other)
+    }
+
+    /// The same by the pictures alone, and by the sound alone.
+    pub fn of_each_medium(own: &Excerpt, other: &Excerpt) -> Vec<Self> {
+        [PICTURE, SOUND].into_iter().filter_map(|it| Self::by(&[it], own, other)).collect()
+    }
+
+    fn by(media: &[Medium], own: &Excerpt, other: &Excerpt) -> Option<Self> {
         let lags = (-LONGEST_MS..=LONGEST_MS).step_by(STEP_MS as usize);
-        let media = Vec::from_iter([PICTURE, SOUND].into_iter().filter_map(|medium| {
+        let media = Vec::from_iter(media.iter().filter_map(|medium| {
             let both = thread::scope(|scope| {
                 let others = scope.spawn(|| medium.changes(other));
                 Some([medium.changes(own)?, others.join().expect("it does not panic")?])

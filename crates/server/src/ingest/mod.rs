@@ -11,8 +11,10 @@ mod file_start;
 mod held_pictures;
 pub mod hls;
 mod ladder;
+mod ladder_sequel;
 mod late_sound;
 mod likeness;
+mod log_lag;
 mod operator;
 mod parameter_sets;
 mod relief;
@@ -55,6 +57,8 @@ pub use self::error::IngestError;
 use self::file::Recording;
 use self::file_start::FileStart;
 pub use self::ladder::Rung;
+pub(crate) use self::ladder_sequel::LadderSequel;
+pub(crate) use self::log_lag::LogLag;
 use self::operator::Operator;
 use self::relief::{Relief, Standing};
 use self::schedule::SUBTITLES;
@@ -387,6 +391,7 @@ impl IngestBuilder {
             tap: self.ingest.tap.clone(),
             repackages: self.repackages,
             bypassed: None,
+            marks: None,
         }
     }
 }
@@ -559,6 +564,12 @@ impl Ingest {
             self.novelty = NoveltyReader::default();
         }
         std::mem::take(&mut self.has_new_source)
+    }
+
+    /// What lets its ladder, if it has one, go on from another origin's.
+    pub(crate) fn ladder_sequel(&self) -> Option<LadderSequel> {
+        let Renditions::Ladder(rungs) = &self.renditions else { return None };
+        Some(LadderSequel::new(rungs, self.operator.clone()))
     }
 
     /// Whether every input is a pipe.

@@ -5,6 +5,7 @@ use std::task::Waker;
 use std::time::Duration;
 use std::{iter, thread};
 
+use swarmcast_media::sequel::InputMark;
 use swarmcast_media::ts::Restamper;
 use swarmcast_media::{
     Container, Damage, InputError, InputReader, LoggedSound, Part, TimedEvent, TsHandling,
@@ -86,6 +87,8 @@ pub struct IngestSender {
     pub repackages: bool,
     /// The input's events, while they are being taken round an ffmpeg.
     pub bypassed: Option<Receiver<TimedEvent>>,
+    /// While a ladder of a live input is being read: what its keyframes are to say of that input.
+    pub marks: Option<Box<dyn Fn() -> Option<InputMark> + Send>>,
 }
 
 impl IngestSender {
@@ -212,8 +215,12 @@ impl IngestSender {
         self.bypassed = Some(events);
         let (mut last_failure, mut has_output) = (None, false);
         for output in outputs {
-            let output = output?.inspect(|read| has_output |= read.is_ok());
-            if let Err(error) = self.read(output, ts, Pacing::Writer) {
+            let output = output?;
+            self.marks = Some(Box::new(output.marks()));
+            let output = output.inspect(|read| has_output |= read.is_ok());
+            let outcome = self.read(output, ts, Pacing::Writer);
+            self.marks = None;
+            if let Err(error) = outcome {
                 last_failure = Some(self.survive(error)?);
             }
             self.restamper.splice();
@@ -393,6 +400,10 @@ impl IngestSender {
                 } else {
                     let run_began = *first_came.get_or_insert(part.came);
                     self.subtitles.add_to(&mut part, run_began);
+                    if part.keyframe {
+                        let mark = self.marks.as_ref().and_then(|it| it());
+                        mark.into_iter().for_each(|it| it.add_to(&mut part));
+                    }
                 }
                 if !self.send(Ok(Some(part))) {
                     return Ok(());

@@ -16,6 +16,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use swarmcast_media::sequel::InputMark;
 use swarmcast_media::ts::{SoundHandover, SoundMerger};
 use swarmcast_media::{
     EnhancedFlv, MediaTime, Mp4Headers, PictureShape, Piece, Splitter, TimedEvent,
@@ -115,12 +116,22 @@ pub struct Output {
     merger: SoundMerger,
     handover: SoundHandover,
     held: HeldPictures,
+    input: Arc<Mutex<Input>>,
     /// Dropping this tells the feeder that all has been read.
     _reader: Sender<()>,
     arrivals: Arc<Mutex<Arrivals>>,
 }
 
 impl Output {
+    /// Gives the latest mark of its input, whenever it is called.
+    pub fn marks(&self) -> impl Fn() -> Option<InputMark> + Send + use<> {
+        let input = self.input.clone();
+        move || {
+            let mark = input.lock().pictures.mark()?;
+            Some(InputMark { time: mark.time.plus(OUTPUT_OFFSET_TICKS), ..mark })
+        }
+    }
+
     fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
         loop {
             if let Some(piece) = self.pieces.pop_front() {
@@ -537,6 +548,7 @@ impl Feeder {
             merger: SoundMerger::new(self.ladder.len()),
             handover,
             held,
+            input: input.clone(),
             _reader: reader,
             arrivals: arrivals.clone(),
         };

@@ -9,7 +9,7 @@ use super::arrivals::Arrivals;
 use super::backlog::{Backlog, Polled};
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
 use crate::gateway::{HlsPackager, Objects};
-use crate::ingest::Schedule;
+use crate::ingest::{LadderSequel, LogLag, Schedule};
 use crate::log::{DiskWatch, LogError};
 use crate::rewind::Rewind;
 use crate::{Ingest, IngestError, Input, Progress, Recorder, clock};
@@ -24,6 +24,10 @@ pub struct Pipeline {
     /// Held from then on. See [`Schedule::end`].
     ended_schedule: Option<Schedule>,
     backlog: Backlog,
+    /// These two follow the log only beside a partner.
+    ladder_sequel: Option<LadderSequel>,
+    log_lag: LogLag,
+    has_partner: bool,
     recorder: Recorder,
     disk: DiskWatch,
     objects: Objects,
@@ -50,6 +54,9 @@ impl Pipeline {
         bitrates: Vec<Rate>,
     ) -> Self {
         Self {
+            ladder_sequel: ingest.ladder_sequel(),
+            log_lag: LogLag::default(),
+            has_partner: false,
             ingest: Some(ingest),
             ended_schedule: None,
             backlog: Backlog::default(),
@@ -87,6 +94,12 @@ impl Pipeline {
         if self.ingest.as_ref().is_some_and(Ingest::reads_only_pipes) {
             origin.note_pipe();
         }
+        self.has_partner = has_partner;
+        self.ladder_sequel.take_if(|_| !has_partner);
+        self.continue_ladder(origin, false);
+        if let Some(lag) = self.log_lag.poll(clock::now(), origin.needs_compared_lag()) {
+            origin.on_compared_lag(lag);
+        }
         for _ in 0..CHUNKS_PER_TURN {
             if !self.recorder.has_room() {
                 return Ok(self.hold_input());
@@ -101,12 +114,24 @@ impl Pipeline {
             match input {
                 Input::Media(part) => self.take_part(origin, &part, has_partner),
                 Input::End => {
+                    self.continue_ladder(origin, true);
                     origin.finish(clock::now());
                     self.ended_schedule = self.ingest.take().map(|mut it| it.take_schedule());
                 }
             }
         }
         Ok(true)
+    }
+
+    /// After a takeover, gives `origin` the pictures between the log's end and our ladder's next keyframe.
+    fn continue_ladder(&mut self, origin: &mut Origin, has_ended: bool) {
+        let Some(sequel) = &mut self.ladder_sequel else { return };
+        if origin.take_accepted_sequel() {
+            sequel.begin();
+        }
+        for part in sequel.poll(clock::now(), has_ended) {
+            self.feed_clocks[usize::from(part.rendition)].feed(origin, clock::now(), &part);
+        }
     }
 
     fn poll(&mut self) -> Polled {
@@ -155,6 +180,10 @@ impl Pipeline {
             }
             if ingest.take_new_source() {
                 origin.on_new_source();
+                self.log_lag.forget_own();
+            }
+            if !origin.is_active() {
+                self.log_lag.note_own(part);
             }
             if let Some((came, picture)) = ingest.source_keyframe(part) {
                 origin.identify_keyframe(came, &picture);
@@ -166,7 +195,9 @@ impl Pipeline {
                 return self.arrivals.note(clock::now());
             }
         }
-        self.feed_clocks[usize::from(part.rendition)].feed(origin, clock::now(), part);
+        if self.ladder_sequel.as_mut().is_none_or(|it| it.passes(part)) {
+            self.feed_clocks[usize::from(part.rendition)].feed(origin, clock::now(), part);
+        }
         let bytes = &part.bytes;
         self.read_bytes += bytes.len() as u64;
         let arrivals = if ts::is_padding(bytes) { &mut self.padding } else { &mut self.arrivals };
@@ -192,14 +223,23 @@ impl Pipeline {
     /// Hands what `origin` has signed to the log, and tells it what is durable.
     pub(super) fn record(&mut self, origin: &mut Origin) -> Result<(), LogError> {
         origin.copier().inspect(|it| self.objects.past.set(it.past(clock::now())));
+        let is_following = self.has_partner && !origin.is_active();
         self.recorder.exchange(origin, |progress| {
             if let (Progress::Cut(generation), Some(ingest)) = (&progress, &self.ingest) {
                 ingest.note_logged(generation.bytes());
+                self.ladder_sequel.iter_mut().for_each(|it| it.note_logged(generation));
+                if is_following {
+                    self.log_lag.note_logged(clock::now(), generation);
+                }
             }
             if let (Progress::Durable(generation), Some(hls)) = (progress, &mut self.hls) {
                 hls.push(generation);
             }
-        })
+        })?;
+        if let Some(sequel) = &self.ladder_sequel {
+            origin.offer_sequel(if is_following { sequel.ends() } else { Vec::new() });
+        }
+        Ok(())
     }
 
     /// Gives the gateway the latest objects and trackers, and `origin` what the edge has told the gateway.
@@ -291,7 +331,7 @@ fn pair_warnings(origin: &Origin) -> impl Iterator<Item = InputWarning> + use<> 
         code: "feed_lag_unknown",
         text:
             "Nothing shows how far apart the two origins' encoders are, so a takeover would skip \
-               30 s. Give both origins --max-feed-lag."
+               30 s. Give both origins --max-feed-lag, and install ffmpeg, which compares their video."
                 .into(),
     });
     end.into_iter().chain(lag)

@@ -59,6 +59,8 @@ pub(super) struct FeedLag {
     pub file: FileLag,
     /// The operator's word on the most that our own feed lags.
     pub declared: Option<TimeDelta>,
+    /// The most that it lagged when its video was last found in the log, by decoding both. See journal 4753.
+    pub compared: Option<TimeDelta>,
 }
 
 impl FeedLag {
@@ -74,6 +76,7 @@ impl FeedLag {
             sizes,
             file,
             declared: None,
+            compared: None,
         }
     }
 
@@ -84,7 +87,7 @@ impl FeedLag {
         let ending =
             self.own.back().map(|it| LastSource { ended: it.came, lag, has_other_encoder });
         self.last_source = self.carried_over().or(ending);
-        self.has_new_source = true;
+        (self.has_new_source, self.compared) = (true, None);
         self.sizes.on_new_source();
     }
 
@@ -245,6 +248,11 @@ impl FeedLag {
         self.measured().unwrap_or_default()
     }
 
+    /// Whether there are two encoders, and the sizes of their frames do not line them up.
+    pub fn needs_comparison(&self) -> bool {
+        self.measured().is_none() && self.has_other_encoder()
+    }
+
     /// Whether there are two encoders, and neither their video nor the operator says how far apart.
     pub fn is_unbounded(&self) -> bool {
         self.declared.is_none() && self.at_worst() >= self.history
@@ -254,7 +262,9 @@ impl FeedLag {
     pub fn at_worst(&self) -> TimeDelta {
         // A keyframe or two may differ only because one of us has missed them.
         let unknown = if self.shares_none_of(LATEST) { self.history } else { UNKNOWN_FEED_LAG };
-        let most = self.declared.unwrap_or(unknown);
+        // What was compared may have been a film that each encoder had of its own, so it never shortens a skip below this.
+        let least = self.declared.unwrap_or(UNKNOWN_FEED_LAG);
+        let most = self.compared.map_or(self.declared.unwrap_or(unknown), |it| it.max(least));
         let lag = self.measured().or(self.has_other_encoder().then_some(most));
         lag.unwrap_or_default().max(self.most_in_a_loop().unwrap_or_default())
     }

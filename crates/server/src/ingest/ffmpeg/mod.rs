@@ -3,6 +3,7 @@
 mod log;
 mod look;
 
+use std::io::Write;
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
@@ -120,6 +121,18 @@ impl Ffmpeg {
         // The ladder's own says which tracks are left out.
         ffmpeg.dropped = Some(Vec::new());
         Ok((stdin.expect("it was piped"), ffmpeg))
+    }
+
+    /// All that one makes of this `stream`, with the `options` for a pipe.
+    pub fn convert(
+        options: &str,
+        stream: Vec<u8>,
+        operator: &Operator,
+    ) -> Result<Vec<u8>, IngestError> {
+        let (mut stdin, mut ffmpeg) = Self::spawn_beside_ladder(options, operator)?;
+        ffmpeg.reads_file = true;
+        thread::spawn(move || stdin.write_all(&stream));
+        Ok(ffmpeg.map(|read| Ok(read?.1)).collect::<Result<Vec<_>, IngestError>>()?.concat())
     }
 
     fn start(
