@@ -1215,6 +1215,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4701. Two showings, or a wrong clock](4701-two-showings-or-a-wrong-clock.md)
 - [4750. Pictures that ffmpeg holds](4750-pictures-that-ffmpeg-holds.md)
 - [4751. Backlogs that drain slowly](4751-backlogs-that-drain-slowly.md)
+- [4752. A ladder goes on from the log](4752-a-ladder-goes-on-from-the-log.md)
+- [4753. Comparing a feed with the log](4753-comparing-a-feed-with-the-log.md)
 - [4850. An Android library with no Android](4850-an-android-library.md)
 - [4900. The shipped servers on many machines](4900-the-shipped-servers-on-many-machines.md)
 
