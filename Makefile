@@ -327,6 +327,13 @@ final: build
 	target/release/swarmcast-lab run target/final.toml --viewers-per-process 100 $(if $(REPORT),--report "$(REPORT)") $(OPTIONS)
 	target/release/swarmcast-lab sim target/final.toml $(if $(REPORT),--report "$(basename $(REPORT)).simulated.json")
 
+# make takeovers [FIRST=seed] [COUNT=seeds]. Each core takes a hundred at a time.
+.PHONY: takeovers
+takeovers:
+	$(CARGO) test --quiet --locked --workspace --test hostile --no-run
+	first=$(or $(FIRST),0); seq $$first 100 $$((first + $(or $(COUNT),10000) - 1)) | xargs -P $$(nproc) -I @ sh -c \
+		'TAKEOVERS=@..$$((@ + 100)) $(CARGO) test --quiet --locked --workspace --test hostile no_drawn_takeover'
+
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)

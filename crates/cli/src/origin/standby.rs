@@ -76,6 +76,11 @@ pub fn read(snapshot: &Snapshot, reading: &mut Reading) {
             "1 if each origin's folder has all that the other's has",
             copy.is_level,
         ),
+        Figure::new(
+            "false_takeovers",
+            "Takeovers from an origin that turned out to be broadcasting still",
+            snapshot.stats.false_takeovers as f64,
+        ),
     ]);
     reading.warnings.extend(copy.lacks_room.then(|| {
         Warning {

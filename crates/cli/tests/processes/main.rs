@@ -56,6 +56,8 @@ mod serve;
 mod serve_faults;
 mod serve_upgraded;
 #[cfg(target_os = "linux")]
+mod takeovers;
+#[cfg(target_os = "linux")]
 mod trackers;
 #[cfg(target_os = "linux")]
 mod transcoding;

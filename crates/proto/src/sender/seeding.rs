@@ -23,7 +23,7 @@ impl Sender {
         }
     }
 
-    /// Says whether children may book lanes. They may not from a standby that is not being fed itself.
+    /// Says whether a passive origin's children may book lanes all the same.
     pub fn set_granting(&mut self, is_granting: bool) {
         self.children.allocator.is_passive = !is_granting;
     }

@@ -31,8 +31,9 @@ fn a_standby_whose_encoder_is_replaced_by_one_with_more_delay_repeats_nothing() 
 fn a_takeover_as_the_origin_changes_to_the_standbys_later_encoder_repeats_nothing() {
     for lag in [2_500, 3_000, 4_000].map(TimeDelta::millis) {
         for (offset_ms, varies_sizes) in (0..1_000).step_by(230).zip([false, true].repeat(3)) {
-            let mut swarm = pair_with(2, |_| {});
+            let mut swarm = pair_with(0, |_| {});
             swarm.join_with_no_peers();
+            swarm.gather(2);
             let main = &mut swarm.origin().1;
             (main.has_own_encoder, main.varies_sizes) = (true, varies_sizes);
             let backup = swarm.origin_at(STANDBY).1;

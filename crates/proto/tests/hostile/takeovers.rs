@@ -59,12 +59,13 @@ const FAULTS: [Fault; 11] = [
 
 impl Fault {
     /// Whether a datagram is lost to this fault of the origin `at`.
-    fn loses(self, at: SocketAddr, &Datagram { from, to, .. }: &Datagram) -> bool {
+    fn loses(self, at: SocketAddr, &Datagram { from, to, ref bytes }: &Datagram) -> bool {
         let is_between = ORIGINS.contains(&from) && ORIGINS.contains(&to);
         match self {
             Self::CutOff => from == at || to == at,
             Self::Mute => from == at,
-            Self::Deaf => to == at,
+            // An empty one stands for an answer over TCP, whose request would not have come.
+            Self::Deaf => to == at || (from == at && bytes.is_empty()),
             Self::Parted => is_between,
             Self::Unheard => is_between && from == at,
             Self::Killed(_) | Self::Paused | Self::DiskHung | Self::DiskSlow => false,
@@ -88,7 +89,6 @@ impl Broadcast {
         swarm.meddler = Some(Box::new(move |it| {
             let loses =
                 |(fault, at): (Option<Fault>, _)| fault.is_some_and(|fault| fault.loses(at, &it));
-            // An empty one stands for an answer over TCP.
             let is_lost = !it.bytes.is_empty() && rng.random_bool(loss);
             Vec::from_iter(
                 (!is_lost && !present.get().into_iter().zip(ORIGINS).any(loses)).then_some(it),

@@ -262,6 +262,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     is_sequel: echo & 4096 > 0,
                     is_deaf: echo & 8192 > 0,
                     is_input_over: echo & 16384 > 0,
+                    is_following: echo & 32768 > 0,
                     epoch,
                     is_active,
                     stamp,

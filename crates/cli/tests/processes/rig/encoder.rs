@@ -3,8 +3,8 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
-use std::process::{ChildStdin, Command, Stdio};
-use std::sync::{Arc, Mutex};
+use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::SystemTime;
 
@@ -68,7 +68,20 @@ pub fn assert_decodes(stream: &[u8]) {
 pub struct Encoder {
     ffmpeg: Process,
     tee: JoinHandle<Tape>,
-    origin: Arc<Mutex<Option<ChildStdin>>>,
+    origin: Arc<Mutex<Box<dyn Write + Send>>>,
+}
+
+struct Tee([mpsc::Sender<Vec<u8>>; 2]);
+
+impl Write for Tee {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.iter().for_each(|it| _ = it.send(bytes.to_vec()));
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// All that an encoder made.
@@ -81,17 +94,31 @@ pub struct Tape {
 
 impl Encoder {
     pub fn start(origin: &mut Process) -> Self {
+        Self::start_into(Box::new(origin.child.stdin.take().unwrap()))
+    }
+
+    /// The same bytes go to two origins, and one that stops reading does not hold the other up.
+    pub fn start_both(origins: [&mut Process; 2]) -> Self {
+        Self::start_into(Box::new(Tee(origins.map(|origin| {
+            let (mut input, (queue, queued)) =
+                (origin.child.stdin.take().unwrap(), mpsc::channel());
+            thread::spawn(move || queued.iter().try_for_each(|it: Vec<u8>| input.write_all(&it)));
+            queue
+        }))))
+    }
+
+    fn start_into(input: Box<dyn Write + Send>) -> Self {
         let mut command = ffmpeg("-re -i");
         command.arg(programme()).args("-c copy -f mpegts -".split(' '));
         let mut ffmpeg = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()));
         let mut stream = ffmpeg.child.stdout.take().unwrap();
-        let origin = Arc::new(Mutex::new(origin.child.stdin.take()));
+        let origin = Arc::new(Mutex::new(input));
         let listener = origin.clone();
         let tee = thread::spawn(move || {
             let (mut tape, mut buffer) = (Tape::default(), vec![0; 1 << 16]);
             while let len @ 1.. = stream.read(&mut buffer).unwrap() {
                 let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
-                let _ = listener.lock().unwrap().as_mut().unwrap().write_all(&buffer[..len]);
+                let _ = listener.lock().unwrap().write_all(&buffer[..len]);
                 tape.bytes.extend(&buffer[..len]);
                 tape.lengths_at_ms.push((tape.bytes.len(), now_ms));
             }
@@ -102,7 +129,7 @@ impl Encoder {
 
     /// Carries on into another origin, from wherever the stream has got to.
     pub fn switch_to(&self, origin: &mut Process) {
-        *self.origin.lock().unwrap() = origin.child.stdin.take();
+        *self.origin.lock().unwrap() = Box::new(origin.child.stdin.take().unwrap());
     }
 
     /// Ends the stream, and so the broadcast.

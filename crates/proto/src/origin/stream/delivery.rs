@@ -17,6 +17,8 @@ const STARVING: TimeDelta = TimeDelta::secs(8);
 const TELLING: TimeDelta = TimeDelta::secs(3);
 /// Such reports are added up until they cover this long.
 const POOLED: TimeDelta = TimeDelta::secs(15);
+/// A line that stays full shows it only in some ticks, with about this long between them.
+const CHOKE_MEMORY: TimeDelta = TimeDelta::secs(1);
 /// Each change of places for this reason makes both origins this many times as patient...
 const BACKOFF: i64 = 4;
 /// ...up to this many times over...
@@ -28,8 +30,9 @@ pub(super) struct Delivery {
     params: &'static FailoverParams,
     /// Whether any child is heard.
     pub hears_children: bool,
-    /// Whether most of them show that our uplink cannot carry the stream.
-    pub is_choked: bool,
+    /// Whether most of them have lately shown that our uplink cannot carry the stream, and when they last did.
+    is_choked: bool,
+    choked: Instant,
     /// When a proven address last asked for a lease.
     asked: Instant,
     /// When one last showed that it was getting at least half of the stream by its lease.
@@ -54,6 +57,7 @@ impl Delivery {
             params,
             hears_children: false,
             is_choked: false,
+            choked: Instant::LONG_AGO,
             asked: Instant::LONG_AGO,
             served: Instant::LONG_AGO,
             starved: None,
@@ -63,6 +67,12 @@ impl Delivery {
             overdue: None,
             changes: (0, Instant::LONG_AGO),
         }
+    }
+
+    /// Says whether children show just `now` that our uplink is choked.
+    pub fn on_uplink(&mut self, now: Instant, is_choked: bool) {
+        self.choked = if is_choked { now } else { self.choked };
+        self.is_choked = now - self.choked < CHOKE_MEMORY;
     }
 
     /// See [`Heartbeat::feeds_no_swarm`].
@@ -113,6 +123,11 @@ impl Delivery {
         // The wait for a keyframe is not begun again at each good moment.
         let reached = (self.failed_for == patience).then_some(now);
         self.overdue = self.overdue.or(reached).filter(|_| self.failed_for > patience / 2);
+    }
+
+    /// Whether the partner has lately been failing viewers who call us.
+    pub fn is_partner_failing(&self) -> bool {
+        self.failed_for > TimeDelta::ZERO
     }
 
     /// Since when we should have taken over, if we should.

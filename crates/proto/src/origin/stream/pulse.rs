@@ -6,7 +6,7 @@ use crate::params::FailoverParams;
 use crate::{Instant, TimeDelta};
 
 /// A silence counts once it is this many times the longest recent gap.
-const MARGIN: i64 = 3;
+const MARGIN: i64 = 2;
 /// A gap is remembered for between once and twice this long.
 const MEMORY: TimeDelta = TimeDelta::secs(15);
 

@@ -1,0 +1,1 @@
+# 4500. Terms

@@ -1,0 +1,1 @@
+# 4501-one-leader

@@ -1,0 +1,1 @@
+# 4502-how-long-a-silence

@@ -1,0 +1,1 @@
+# 4503-objects-across-terms
