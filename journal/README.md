@@ -1208,6 +1208,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4351. A late fetch is raced](4351-a-late-fetch-is-raced.md)
 - [4352. Leases with no table: a model](4352-leases-with-no-table-a-model.md)
 - [4400. The shipped servers behind a gateway](4400-the-shipped-servers-behind-a-gateway.md)
+- [4500. Terms: one log with two writers](4500-terms.md)
+- [4501. One leader](4501-one-leader.md)
+- [4502. How long a silence](4502-how-long-a-silence.md)
+- [4503. Objects across terms](4503-objects-across-terms.md)
 - [4600. HLS is a function of the log](4600-hls-from-the-log.md)
 - [4650. Cuts by content](4650-cuts-by-content.md)
 - [4651. Sending again](4651-sending-again.md)
