@@ -9,3 +9,7 @@
 **The tests** are in `bill/parts.rs`.
 
 **What is left.** Only time on air dates a part. So it still counts twice if it was only a replay's. [3804](3804-going-back-doubled-every-bill.md) mends the case in which 0.5 never goes on air. `report` of two plain origins' folders also does, until that origin is upgraded again.
+
+**A second look.** A replay of 5 bytes and then a sum of 6 is stored just as a sum of 6 and then a replay of 5, and the right totals are 6 and 11. So it is a limit. [This release's bills cannot be doubled](4251-an-earlier-release-sets-the-bill-aside.md).
+Two further clues exist for some folders, and were not used. `bill.begun` lists 0.6's parts, until 0.6 runs again and rewrites it. And a sum that 0.5 only copied equals that of some subset of the parts.
+Each would be one more guess, kept only for having run an older program on newer data.

@@ -225,14 +225,13 @@ mod tests {
         assert_eq!(parts.total().sent_bytes, 12);
     }
 
+    /// Release 0.5 may or may not have gone on from such a part, and nothing stored tells which. See `docs/limits.md`.
     #[test]
-    #[should_panic = "known issue"]
-    fn a_replays_part_that_release_0_5_has_gone_on_from_counts_once() {
+    fn an_undated_replay_of_release_0_6_is_added_to_a_bill_of_release_0_5() {
         let (mut parts, mut replayed) = (Parts::default(), Summary::default());
         replayed.sent_bytes = 5;
+        parts.add_old(on_air(30, 40, 6), 0);
         parts.set(parts.draw_id(0, 1), replayed);
-        parts.add_old(parts.total_of(0).plus(on_air(30, 40, 1)), 0);
-        assert!((6..=11).contains(&parts.total().sent_bytes));
-        assert_eq!(parts.total().sent_bytes, 6, "known issue: nothing dates that part");
+        assert_eq!(parts.total().sent_bytes, 11);
     }
 }
