@@ -201,6 +201,13 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
+/// Why a request by `name` is refused. The stream may be new, or only have come from the other server.
+pub fn learned_meanwhile(name: &str, id: &str) -> String {
+    format!(
+        "the server learned of a stream called {name} only while this waited; if you mean that one, give its id, {id}"
+    )
+}
+
 impl Args {
     /// The ids of the streams that are listed under `name`, so that a request which is held up can
     /// reach no other. With none it is the name, by which the server deletes nothing.
@@ -211,7 +218,7 @@ impl Args {
         let streams = streams.filter(|it| it["name"] == name);
         let new_ids = all["added_meanwhile"].as_array().cloned().unwrap_or_default();
         if let Some(new) = streams.clone().find(|it| new_ids.contains(&it["id"])) {
-            bail!(crate::serve::learned_meanwhile(name, &text(&new["id"])));
+            bail!(learned_meanwhile(name, &text(&new["id"])));
         }
         let ids = Vec::from_iter(streams.map(|it| text(&it["id"])));
         Ok((if ids.is_empty() { vec![name.into()] } else { ids }, all["on_standby"] == false))

@@ -53,7 +53,6 @@ use swarmcast_server::{Change, EncoderDirectory, SharedBudget};
 use self::api::Api;
 use self::host::Host;
 use self::pair::Pair;
-pub use self::requests::learned_meanwhile;
 use self::store::Store;
 pub use self::store::bills_in;
 use self::streams::Streams;

@@ -7,6 +7,7 @@ use swarmcast_server::gateway::ApiResponse;
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::edits::Author;
 use super::settings::Settings;
+use crate::stream::learned_meanwhile;
 
 /// The random end of an id, and how much of a name leaves room for it.
 const SUFFIX_BYTES: usize = 4;
@@ -72,13 +73,6 @@ impl<'a> Target<'a> {
         }
         Err(ApiResponse::error(409, learned_meanwhile(self.name, &new.in_full())))
     }
-}
-
-/// Why a request by `name` is refused. The stream may be new, or only have come from the other server.
-pub fn learned_meanwhile(name: &str, id: &str) -> String {
-    format!(
-        "the server learned of a stream called {name} only while this waited; if you mean that one, give its id, {id}"
-    )
 }
 
 /// Returns the stream and the HTTP status.
