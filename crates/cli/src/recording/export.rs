@@ -10,6 +10,7 @@ use swarmcast_server::log::Logs;
 use swarmcast_server::log::input::Session;
 
 use super::destination::Destination;
+use super::folder::{Folder, Role};
 use super::folder_reader::Choice;
 use super::gaps::describe_breaks;
 use super::hls_input::{self, HAS_OTHERS};
@@ -17,9 +18,8 @@ use super::index::Group;
 use super::plan::Plan;
 use super::primer::Primer;
 use super::raw::RawWriter;
-use super::resends::has_resends;
-use super::sequels::Folder;
-use super::spares::{Kind, Sources, Spares};
+use super::sources::{inputs_in, sources};
+use super::spares::Spares;
 use super::video::{self, Account};
 use super::window::Window;
 use super::writer::{Writer, write_file};
@@ -27,7 +27,7 @@ use crate::{link_file, output};
 
 #[derive(clap::Args)]
 pub struct ExportArgs {
-    /// An origin's data folder. The origin may be running. Add its standby's, and the two are joined
+    /// An origin's data folder. The origin may be running. Add its standby's if either may lack some of the match
     #[arg(value_name = "DIR", num_args = 1..=2, required = true)]
     data: Vec<PathBuf>,
     /// Where to write; - is standard output
@@ -64,14 +64,9 @@ pub fn export(args: &ExportArgs) -> Result<()> {
 
 fn write_recording(args: &ExportArgs) -> Result<()> {
     ensure!(args.data.len() <= 2, "only two folders can be joined; name no more");
-    let rendition = args.rendition.filter(|_| !hls_input::is_all_in(&args.data));
+    let rendition = args.rendition.filter(|_| !hls_input::is_all_in(&inputs_in(&args.data)));
     let input = args.input.or(args.rendition.filter(|_| rendition.is_none())).unwrap_or(0)
         | if args.off_air { Session::OFF_AIR } else { 0 };
-    let links = args.data.iter().map(|it| link_file::read(it)).collect::<Result<Vec<_>>>()?;
-    ensure!(
-        links.iter().all(|it| it.stream == links[0].stream),
-        "the two folders are of different streams; name an origin's and its standby's"
-    );
     let format = output::format(args.format, &args.output);
     let choice = rendition.map_or(Choice::Input(input, format), Choice::Rendition);
     let writer = Writer::new(Destination::open(&args.output, &args.data)?, format, choice);
@@ -91,24 +86,34 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         job.writer.is_empty = raw.is_empty;
         return job.finish(Vec::new());
     }
-    let Sources { mut folders, spares } = Sources::of(&args.data, &links[0].stream, choice)?;
+    let links = args.data.iter().map(|it| link_file::read(it)).collect::<Result<Vec<_>>>()?;
     ensure!(
-        !folders.is_empty(),
-        "no encoder was saved in reserve; leave out --off-air, and check --input"
+        links.iter().all(|it| it.stream == links[0].stream),
+        "the two folders are of different streams; name an origin's and its standby's"
     );
+    let mut folders = sources(&args.data, &links[0].stream, choice)?;
+    let mut spares = Spares::all_of(&folders, input)?;
+    if args.off_air {
+        folders = spares.drain(..).flat_map(|it| it.folders).collect();
+        ensure!(
+            !folders.is_empty(),
+            "no encoder was saved in reserve; leave out --off-air, and check --input"
+        );
+    }
     let plan = match &folders[..] {
         [folder]
             if args.window.is_everything()
-                && folder.lane.is_none()
-                && !has_resends(&folder.path)? =>
+                && args.data.len() == 1
+                && !args.off_air
+                && !folder.has_resends =>
         {
             job.write_as_read(folder)?;
             if spares.is_empty() { Plan::default() } else { Plan::joined(&mut folders, choice)? }
         }
         _ => {
-            let plan = match input < Session::OFF_AIR {
-                true => Plan::joined(&mut folders, choice)?,
-                false => Plan::apart(&folders, choice, &mut Logs::default())?,
+            let plan = match args.off_air {
+                false => Plan::joined(&mut folders, choice)?,
+                true => Plan::apart(&folders, choice, &mut Logs::default())?,
             };
             job.write_plan(&plan, &folders)?;
             plan
@@ -177,11 +182,20 @@ impl Job<'_> {
             return Ok(());
         }
         for (nth, groups) in self.args.window.select(&plan.files)?.into_iter().enumerate() {
-            let what = format!(
-                "{:.1} s of {}, which could not be joined to the rest,",
-                groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>(),
-                folders[groups[0].folder].path.display()
-            );
+            let Folder { path, role, .. } = &folders[groups[0].folder];
+            let seconds = groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>();
+            let what = match role {
+                Role::Loser { first, .. } => {
+                    format!("{seconds:.1} s of the replaced term, around {first},")
+                }
+                Role::Filler { .. } => {
+                    format!("{seconds:.1} s of the log, which could not be joined to the rest,")
+                }
+                Role::Recording => format!(
+                    "{seconds:.1} s of {}, which could not be joined to the rest,",
+                    path.display()
+                ),
+            };
             let breaks = Vec::from_iter(describe_breaks(groups));
             match self.writer.destination.files() {
                 _ if nth == 0 => breaks.iter().for_each(|it| say(it)),
@@ -192,8 +206,11 @@ impl Job<'_> {
                 None => {
                     say(&format!("{what} is left out."));
                     // The stream has some version of what a replay skips, or of a group that both have.
-                    let is_alone =
-                        |it: &Group| it.twin.is_none() && (it.is_saved() || it.place > 0);
+                    let is_alone = |it: &Group| {
+                        *role == Role::Recording
+                            && it.twins.is_empty()
+                            && (it.is_saved() || it.place > 0)
+                    };
                     self.failure =
                         self.failure.or(groups.iter().any(is_alone).then_some(ONE_STREAM));
                     continue;
@@ -209,8 +226,12 @@ impl Job<'_> {
     fn finish(mut self, fills: Vec<(Plan, Spares)>) -> Result<()> {
         let Self { args, format, choice, .. } = self;
         let takes_fills = self.takes_fills();
-        for (plan, spares) in &fills {
-            spares.kind.note(plan, takes_fills && !self.writer.is_empty).into_iter().for_each(say);
+        if fills.iter().any(|it| !it.0.files.is_empty()) && (!takes_fills || self.writer.is_empty) {
+            say(
+                "An encoder that was not on air may have sent video that this lacks: export that with --off-air.",
+            );
+        } else if !fills.is_empty() {
+            say("All that was saved of encoders in reserve is exported with --off-air.");
         }
         if self.writer.is_empty {
             self.writer.write_lone_sound()?;
@@ -244,7 +265,8 @@ impl Job<'_> {
             });
         }
         if let (true, Choice::Input(input, _)) = (self.writes_others, choice) {
-            let notes = hls_input::write_others(&args.data, input, &args.output, format)?;
+            let notes =
+                hls_input::write_others(&inputs_in(&args.data), input, &args.output, format)?;
             notes.iter().for_each(|it| say(it));
         }
         for (plan, spares) in fills.iter().filter(|(plan, _)| takes_fills && !plan.files.is_empty())
@@ -258,13 +280,9 @@ impl Job<'_> {
                 self.failure = self.failure.or(is_short(plan, groups).then_some(SHORT));
             }
             writer.write_lone_sound()?;
-            let source = match spares.kind {
-                Kind::Reserves => "an encoder that was not on air",
-                Kind::Copies => "the copy of the other origin's log",
-            };
             for path in writer.destination.finish()? {
                 say(&format!(
-                    "Video from {source} is in {}. It may fill a gap, and may repeat the rest.",
+                    "Video from an encoder that was not on air is in {}. It may fill a gap, and may repeat the rest.",
                     path.display()
                 ));
             }

@@ -12,9 +12,9 @@ use swarmcast_media::{
 use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 use swarmcast_server::log::Logs;
 
+use super::folder::Folder;
 use super::folder_reader::Choice;
 use super::holes::{Pace, open_holes};
-use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 
@@ -79,8 +79,8 @@ pub struct Group {
     /// Its take begins with it, or the group before it is left out.
     pub is_first: bool,
     pub is_lone_sound: bool,
-    /// The take of its copy in the other folder, and how many ticks ahead the clock of that is.
-    pub twin: Option<(Take, i64)>,
+    /// The take of each of its copies in other folders, and how many ticks ahead the clock of that is.
+    pub twins: Vec<(Take, i64)>,
 }
 
 /// What it reads of the log is added to `logs`.
@@ -93,7 +93,7 @@ pub fn index(
     let (mut groups, mut keyframes) = (Vec::<Group>::new(), KeyframeReader::default());
     let (mut began, mut sounds) = (TimeDelta::ZERO, SoundReader::default());
     let (mut pace, mut digests) = (Pace::default(), DigestReader::default());
-    let (mut restamper, mut next_generation) = (Restamper::default(), None);
+    let (mut restamper, mut last_manifest) = (Restamper::default(), None);
     let mut opening = None::<Part>;
     let account = video::read(data, choice, |mut slice| {
         let (take, part) = (slice.take, &slice.part);
@@ -107,8 +107,9 @@ pub fn index(
         }
         slice.manifest.iter().for_each(|it| logs.add(it));
         let generation = slice.manifest.as_ref().map(|it| it.id);
-        let is_next = std::mem::replace(&mut next_generation, generation.map(GenerationId::next))
-            == generation;
+        let before = std::mem::replace(&mut last_manifest, slice.manifest.clone());
+        let is_next =
+            slice.manifest.as_ref().zip(before).is_none_or(|(it, last)| it.follows(&last));
         if part.keyframe {
             end_group(groups.last_mut(), opening.take(), std::mem::take(&mut digests));
             if let Some(last) = groups.last_mut().filter(|it| it.id.take == take) {
@@ -189,7 +190,7 @@ impl Group {
             is_damaged: false,
             is_first: false,
             is_lone_sound: false,
-            twin: None,
+            twins: Vec::new(),
         }
     }
 
@@ -231,7 +232,7 @@ impl Group {
     /// If the `next` group is known to be of the same stream: how many ticks ahead its clock is.
     pub fn lead_of(&self, next: &Self) -> Option<i64> {
         let towards =
-            |from: &Self, to: &Self| from.twin.filter(|it| it.0 == to.id.take).map(|it| it.1);
+            |from: &Self, to: &Self| from.twins.iter().find(|it| it.0 == to.id.take).map(|it| it.1);
         let by_twins = || towards(next, self).map(|lead| -lead).or(towards(self, next));
         (self.id.take == next.id.take).then_some(0).or_else(by_twins)
     }

@@ -29,7 +29,10 @@ pub fn join([first, second]: [&mut [Group]; 2], leader: usize) -> Joined {
     for &(ours, theirs) in &twins {
         let (ours, theirs) = (&mut first[ours], &mut second[theirs]);
         let lead = theirs.due.zip(ours.due).map_or(0, |(late, early)| late.ticks() - early.ticks());
-        (ours.twin, theirs.twin) = (Some((theirs.id.take, lead)), Some((ours.id.take, -lead)));
+        // The first may be a join already, and its group stands for its twins.
+        theirs.twins.extend(ours.twins.iter().map(|&(take, own)| (take, own - lead)));
+        theirs.twins.push((ours.id.take, -lead));
+        ours.twins.push((theirs.id.take, lead));
     }
     let (mut main, mut done, mut unbroken) = (Vec::<Group>::new(), (0, 0), [false; 2]);
     let mut copies_left_out = BTreeSet::new();
@@ -40,7 +43,8 @@ pub fn join([first, second]: [&mut [Group]; 2], leader: usize) -> Joined {
         unbroken = copies.map(|it| it.is_closed);
         let end_alike = twins.get(nth + 1) == Some(&(ours + 1, theirs + 1));
         // On a tie, the folder that is being read stays.
-        copies.sort_by_key(|it| it.folder != main.last().map_or(0, |last| last.folder));
+        copies.rotate_left(leader);
+        copies.sort_by_key(|it| main.last().is_some_and(|last| last.folder != it.folder));
         if compare(copies[1], copies[0], end_alike).is_gt() {
             copies.reverse();
         }
@@ -74,7 +78,8 @@ struct Interval<'a> {
 #[derive(Clone, Copy)]
 struct Stretch<'a> {
     groups: &'a [Group],
-    /// Where it comes among its folder's.
+    side: usize,
+    /// Where it comes among its side's.
     nth: usize,
     /// It goes straight on from the shared keyframe before.
     follows_twin: bool,
@@ -118,7 +123,7 @@ impl<'a> Interval<'a> {
             move |(nth, groups)| {
                 let follows_twin = nth == 0 && self.unbroken[side];
                 let reaches_twin = self.ends_at_twin && groups[groups.len() - 1].is_closed;
-                Stretch { groups, nth, follows_twin, reaches_twin }
+                Stretch { groups, side, nth, follows_twin, reaches_twin }
             },
         )
     }
@@ -135,7 +140,7 @@ impl<'a> Interval<'a> {
     /// Whether `one` is sure to end before the `other` begins. A clock alone never shows that.
     fn precedes(&self, one: &Stretch, other: &Stretch) -> bool {
         let (last, next) = (&one.groups[one.groups.len() - 1], &other.groups[0]);
-        if last.folder == next.folder {
+        if one.side == other.side {
             return one.nth < other.nth;
         }
         let waited = next.start - last.start;

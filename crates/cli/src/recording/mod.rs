@@ -1,6 +1,7 @@
 //! `swarmcast verify` and `swarmcast export`. Both need only the public key, in `DIR/link`.
 //!
 //! ```text
+//! data folders → sources → Folders
 //! each folder: saved input and log → FolderReader → Slices → index → Groups
 //! all folders: Groups → join → Plan → Window → those Slices again → Writer → Destination
 //! ```
@@ -8,6 +9,7 @@
 mod converter;
 mod destination;
 mod export;
+mod folder;
 mod folder_reader;
 mod gaps;
 mod hls_input;
@@ -15,6 +17,7 @@ mod holes;
 mod index;
 mod join;
 mod lanes;
+mod loans;
 mod lone_sound;
 mod overlap;
 mod plan;
@@ -26,8 +29,10 @@ mod runs;
 mod sequels;
 mod slice;
 mod sound_joints;
+mod sources;
 mod spares;
 mod story;
+mod survey;
 mod take_reader;
 mod twins;
 mod verify;

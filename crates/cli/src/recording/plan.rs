@@ -1,17 +1,24 @@
-//! Chooses the groups that a whole export of one folder or two would have.
+//! Chooses the groups that a whole export would have.
+
+use std::collections::BTreeSet;
 
 use anyhow::Result;
-use swarmcast_server::log::{Logs, runs_by_segment};
+use swarmcast_server::log::Logs;
 
-use super::folder_reader::Choice;
-use super::index::{Group, index};
+use super::folder::{Folder, Role};
+use super::folder_reader::{Choice, TRY_THE_LOG};
+use super::index::{Group, index, subset};
 use super::join::{Joined, join};
+use super::loans::Loans;
 use super::resends::without_resends;
-use super::sequels::{Folder, lend, loose_ends};
+use super::runs::loser;
+use super::sequels::{lend, loose_ends};
 use super::slice::Take;
 use super::story::keep_storyline;
 use super::twins::without_copies;
-use crate::link_file;
+
+/// So many groups on each side of what only the log has show where that goes.
+const ANCHORS: usize = 2;
 
 #[derive(Default)]
 pub struct Plan {
@@ -38,22 +45,31 @@ impl Plan {
         if loose_ends(&mended.lists).len() < ends.len() {
             return Ok(mended);
         }
-        folders.iter_mut().for_each(Folder::undo_loans);
+        folders.iter_mut().for_each(|it| it.loans = Loans::default());
         Ok(plan)
     }
 
     /// Each of the `folders` has a file to itself.
     pub fn apart(folders: &[Folder], choice: Choice, logs: &mut Logs) -> Result<Self> {
         let mut plan = Self::default();
-        let are_named = folders.iter().all(Folder::is_whole);
+        let are_named = folders.iter().all(|it| it.has_input);
         for (nth, folder) in folders.iter().enumerate() {
+            let mut unused = Logs::default();
+            let logs =
+                if matches!(folder.role, Role::Loser { .. }) { &mut unused } else { &mut *logs };
             let (groups, own) = index(folder, nth, choice, logs)?;
             plan.short_takes.extend(own.short_takes);
             let emptiness = (groups.is_empty() && are_named).then(|| "It has no video.".into());
-            let losses = own.notes.losses.into_iter().chain(emptiness);
+            let losses = own
+                .notes
+                .losses
+                .into_iter()
+                .chain(emptiness)
+                .filter(|_| folder.role == Role::Recording);
             plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
             plan.lists.push(without_resends(groups));
         }
+        plan.notes.dedup();
         plan.files = Vec::from_iter(plan.lists.iter().filter(|it| !it.is_empty()).cloned());
         Ok(plan)
     }
@@ -61,33 +77,87 @@ impl Plan {
     fn of(folders: &[Folder], choice: Choice) -> Result<Self> {
         let mut logs = Logs::default();
         let mut plan = Self::apart(folders, choice, &mut logs)?;
-        if folders.len() < 2 {
-            return Ok(plan);
+        let recorded = folders.partition_point(|it| it.role == Role::Recording);
+        let told = folders.partition_point(|it| !matches!(it.role, Role::Loser { .. }));
+        let mut untold = vec![Vec::new(); told];
+        if told > 1 {
+            untold = keep_storyline(&mut plan.lists[..told], logs);
         }
-        let untold = keep_storyline(&mut plan.lists, logs);
-        plan.files = match &mut plan.lists[..] {
-            [first, second] if first.iter().chain(&*second).any(Group::is_saved) => {
-                let Joined { main, apart } = join([first, second], leader(folders)?);
-                [main].into_iter().chain(apart).collect()
-            }
-            lists => {
-                let mut story = lists.concat();
-                story.sort_by_key(|it| (it.place, it.id));
-                vec![story]
-            }
+        plan.files = match plan.lists.iter().flatten().any(Group::is_saved) {
+            true => join_all(&mut plan.lists[..recorded], folders),
+            false => vec![story(&plan.lists[..recorded])],
         };
-        for groups in untold {
-            plan.files.push(without_copies(groups, &plan.files));
+        untold.drain(..recorded).for_each(|it| plan.add_file(it));
+        if let Some(Role::Filler { is_needed }) = folders.get(recorded).map(|it| it.role) {
+            // What is left of a term whose input is here is that input again, as through a ladder.
+            let is_saved = |group: &Group| {
+                let mut saved = folders.iter().flat_map(|it| &it.terms);
+                saved.any(|&it| Some(it) == group.sent_as)
+            };
+            let rest = plan.fill(&story(&plan.lists[recorded..told]));
+            plan.notes.extend((is_needed && rest.iter().any(is_saved)).then(|| TRY_THE_LOG.into()));
+            for groups in [rest].into_iter().chain(untold) {
+                plan.add_file(subset(&groups, |it| !is_saved(it)));
+            }
+        }
+        for (nth, folder) in folders.iter().enumerate() {
+            let Role::Loser { first, count } = folder.role else { continue };
+            plan.add_file(plan.lists[nth].clone());
+            let is_same = plan.files.last().is_some_and(Vec::is_empty);
+            let fate =
+                if is_same { "The export has all their pictures" } else { "They have other video" };
+            plan.notes.push(format!("{}. {fate}.", loser(first, count)));
         }
         plan.files.retain(|it| !it.is_empty());
         Ok(plan)
     }
+
+    /// For those of the `groups` that no file has yet.
+    fn add_file(&mut self, groups: Vec<Group>) {
+        self.files.push(without_copies(groups, &self.files));
+    }
+
+    /// Puts what only the `log` has in the first file, where it follows or leads to the same pictures.
+    /// Returns the rest of that.
+    fn fill(&mut self, log: &[Group]) -> Vec<Group> {
+        let lacking = without_copies(log.to_vec(), &self.files);
+        let lacking = BTreeSet::from_iter(lacking.iter().map(|it| it.id));
+        let places = (0..log.len()).filter(|&it| lacking.contains(&log[it].id));
+        let near =
+            places.flat_map(|it| &log[it.saturating_sub(ANCHORS)..log.len().min(it + ANCHORS + 1)]);
+        let near = BTreeSet::from_iter(near.map(|it| it.id));
+        let mut wanted = subset(log, |it| near.contains(&it.id));
+        let Joined { main, apart: [displaced, rest] } = join([&mut self.files[0], &mut wanted], 0);
+        // The log runs on through a change of encoder, whose input has a file of its own.
+        let is_spare =
+            |it: &Group| near.contains(&it.id) && !lacking.contains(&it.id) && it.twins.is_empty();
+        self.files[0] = subset(&main, |it| !is_spare(it));
+        self.add_file(displaced);
+        subset(&rest, |it| lacking.contains(&it.id))
+    }
 }
 
-/// Which of two `folders` was on air first. A takeover signs a higher run, whatever the clocks say.
-fn leader(folders: &[Folder]) -> Result<usize> {
-    let stream = link_file::read(&folders[0].path)?.stream;
-    let first_run = |it: &Folder| runs_by_segment(&it.path, &stream).iter().find_map(|it| it.1);
-    let [one, other] = [&folders[0], &folders[1]].map(first_run);
-    Ok(usize::from((other.is_none(), other) < (one.is_none(), one)))
+/// Logged groups, in the order of their places.
+fn story(lists: &[Vec<Group>]) -> Vec<Group> {
+    let mut story = lists.concat();
+    story.sort_by_key(|it| it.place);
+    story
+}
+
+/// Joins each of the `lists` to those before it. Returns that join, and then what it could not take.
+fn join_all(lists: &mut [Vec<Group>], folders: &[Folder]) -> Vec<Vec<Group>> {
+    // A takeover signs a higher term, whatever the clocks say.
+    let rank = |nth: usize| (folders[nth].terms.is_empty(), folders[nth].terms.first());
+    let (mut main, mut apart) = (None::<Vec<Group>>, Vec::new());
+    for nth in 1..lists.len() {
+        let (earlier, later) = lists.split_at_mut(nth);
+        let leader = usize::from((0..nth).all(|it| rank(nth) < rank(it)));
+        let joined = join([main.as_mut().unwrap_or(&mut earlier[0]), &mut later[0]], leader);
+        // What one join could not place, a later folder may have had too.
+        let placed = std::slice::from_ref(&joined.main);
+        apart =
+            apart.into_iter().map(|it| without_copies(it, placed)).chain(joined.apart).collect();
+        main = Some(joined.main);
+    }
+    [main.unwrap_or_else(|| lists[0].clone())].into_iter().chain(apart).collect()
 }

@@ -5,6 +5,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use swarmcast_media::{Container, Exported, ts};
+use swarmcast_server::log::copies_in;
 use swarmcast_server::log::input::{Content, InputFinding, Session, replay_input};
 
 use super::destination::Destination;
@@ -39,6 +40,9 @@ impl<'a> RawWriter<'a> {
                     "An encoder that was not on air was saved too: add --off-air for that.".into(),
                 );
             }
+            losses.extend(copies_in(data).iter().map(|it| {
+                format!("Input that was copied from the other origin is in {}: name that folder for it.", it.display())
+            }));
         } else {
             for lane in lanes(data, input)? {
                 self.write_lane(data, input, Some(&lane), &mut losses)?;

@@ -1,26 +1,11 @@
 //! Keeps one copy of what `swarmcast send` sent again to an origin that had restarted. See journal 4651.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
-use anyhow::Result;
-use swarmcast_server::log::input::{InputFinding, Session, replay_input};
+use swarmcast_server::log::input::Session;
 
 use super::index::Group;
 use super::slice::Take;
-
-/// Whether the folder `data` has saved any feed in more than one session.
-pub fn has_resends(data: &Path) -> Result<bool> {
-    let (mut firsts, mut has_any) = (BTreeMap::new(), false);
-    replay_input(data, |finding| -> Result<()> {
-        if let InputFinding::Intact(record) = finding {
-            let id = record.session.id;
-            has_any |= *firsts.entry(Session::feed_of(id)).or_insert(id) != id;
-        }
-        Ok(())
-    })?;
-    Ok(has_any)
-}
 
 /// One folder's `groups`, with only the first whole copy of each that one feed delivered twice.
 pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
@@ -40,7 +25,8 @@ pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
             *earlier = nth;
             continue;
         }
-        groups[nth].twin = Some((groups[*earlier].id.take, 0));
+        let twin = (groups[*earlier].id.take, 0);
+        groups[nth].twins.push(twin);
         let is_better = wholeness(&groups[nth]) > wholeness(&groups[*earlier]);
         let worse = if is_better { std::mem::replace(earlier, nth) } else { nth };
         spare.push(groups[worse].id);

@@ -5,7 +5,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 use swarmcast_media::Container;
 use swarmcast_media::ts::LastPicture;
-use swarmcast_proto::GenerationId;
 
 use super::slice::Slice;
 
@@ -23,16 +22,14 @@ pub struct RunEnd {
     held_bytes: usize,
     picture: LastPicture,
     is_ts: bool,
-    next: Option<GenerationId>,
     /// What has become of pictures that did not show their ends.
     pub notes: BTreeSet<&'static str>,
 }
 
 impl RunEnd {
-    /// Takes the generation with this `id`, and returns those that are ready.
-    pub fn push(&mut self, id: GenerationId, slice: Slice) -> Vec<Slice> {
-        let mut ready = if self.next == Some(id) { Vec::new() } else { self.break_off() };
-        self.next = Some(id.next());
+    /// Takes the generation that `follows` the last, or else a break. Returns those that are ready.
+    pub fn push(&mut self, slice: Slice, follows: bool) -> Vec<Slice> {
+        let mut ready = if follows { Vec::new() } else { self.break_off() };
         if slice.part.keyframe {
             self.is_ts = slice.part.container() == Container::Ts;
         }
@@ -90,7 +87,7 @@ mod tests {
         let part =
             Part { rendition: 0, came, time, bytes, keyframe: true, frames: 0, start, duration };
         let (mut end, epoch) = (RunEnd::default(), Epoch::default());
-        end.push(GenerationId { epoch, seq: 0 }, Slice::new(Take::Sent(epoch), part));
+        end.push(Slice::new(Take::Sent(epoch), part), false);
         assert_eq!(end.break_off()[0].part.bytes.len(), 2 * 188);
         assert!(end.notes.into_iter().eq([KEPT]));
     }

@@ -1,26 +1,27 @@
-//! Says in words what a data folder holds. Nothing in it shows that a standby broadcast
-//! between two runs, so its reader is told where each one stops.
+//! Says in words what a data folder holds, and where each run and session stops.
 
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
-use swarmcast_proto::{Generation, Manifest};
+use swarmcast_proto::{GenerationNumber, Manifest};
 use swarmcast_server::log::Finding;
 use swarmcast_server::log::input::{Content, Record, Session};
 
 use crate::quantity::megabytes;
 
-/// The first and the last generation of each run, in any rendition.
+/// The first and the last generation of each epoch, in any rendition and term.
 #[derive(Default)]
 pub struct Runs(Vec<(Manifest, Manifest)>);
 
 impl Runs {
-    pub fn push(&mut self, generation: &Generation) {
-        let next = generation.manifest();
-        let run_of = |it: &Manifest| (it.id.epoch.count, it.id.epoch.nonce);
-        match self.0.last_mut() {
-            Some((first, last)) if run_of(first) == run_of(next) => *last = next.clone(),
-            _ => self.0.push((next.clone(), next.clone())),
+    pub fn push(&mut self, next: &Manifest) {
+        match self.0.iter_mut().rfind(|it| it.0.id.epoch.run() == next.id.epoch.run()) {
+            Some((first, _)) if next.time < first.time => *first = next.clone(),
+            Some((_, last)) if (next.last, next.time) > (last.last, last.time) => {
+                *last = next.clone()
+            }
+            Some(_) => {}
+            None => self.0.push((next.clone(), next.clone())),
         }
     }
 
@@ -95,6 +96,11 @@ impl Sessions {
             )
         })
     }
+}
+
+/// The start of a sentence for a losing term's `count` generations.
+pub fn loser(first: GenerationNumber, count: usize) -> String {
+    format!("Another term has replaced {count} generations that were broadcast, from {first}")
 }
 
 /// A sentence for input that could not be saved at this time.

@@ -6,7 +6,7 @@ use swarmcast_proto::{Epoch, Manifest};
 /// A stretch of one stream, of which the folder lacks nothing. It begins with a keyframe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Take {
-    /// A run of the log. It has a keyframe after any gap.
+    /// An epoch of the log, or a losing term. It has a keyframe after any gap.
     Sent(Epoch),
     Saved {
         session: u64,
@@ -51,7 +51,7 @@ impl Slice {
             is_damaged: false,
             is_lone_sound: false,
             omissions: Vec::new(),
-            sent_as: if let Take::Sent(run) = take { Some(run) } else { None },
+            sent_as: None,
             manifest: None,
         }
     }

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use swarmcast_media::{GroupSound, SoundJoint};
 
+use super::folder::Folder;
 use super::folder_reader::Choice;
 use super::index::{Group, GroupId};
-use super::sequels::Folder;
 use super::video;
 
 /// Two copies of a group that begin with so many equal bytes are of one muxer, and need no mending.

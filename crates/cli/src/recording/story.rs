@@ -1,4 +1,4 @@
-//! Chooses and orders what two folders have only in their logs, as a replay does. See journal 1877.
+//! Orders the epochs of the log, which overlap if their origins were parted, as a replay does. See journal 1877.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -18,12 +18,8 @@ pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Vec<Vec<Group>>
     let story = logs.storyline(rendition.map_or(0, |it| it.epoch.rendition));
     let places = BTreeMap::from_iter(story.iter().map(|it| it.first).zip(1..));
     let ends = BTreeMap::from_iter(story.iter().map(|it| it.first.epoch.run()).zip(1..));
-    // One folder may have begun as a copy of the other.
-    keep_best_copies(folders, |it| it.generation);
     // The storyline knows the keyframes of a stream of HLS segments, but not those of the video in them.
-    keep_best_copies(folders, |it| {
-        Some((it.picture?, it.due?.ticks())).filter(|_| !it.is_saved() && it.generation.is_none())
-    });
+    keep_best_copies(folders);
     let place_of = |group: &Group| match (group.id.take, group.generation) {
         (Take::Saved { .. }, _) => Some(0),
         (_, Some(first)) => places.get(&first).copied(),
@@ -40,11 +36,13 @@ pub fn keep_storyline(folders: &mut [Vec<Group>], logs: Logs) -> Vec<Vec<Group>>
     untold
 }
 
-/// Of two folders' groups with one `name` and about one date, keeps the fuller, or else the earlier run's.
-fn keep_best_copies<N: Ord>(folders: &mut [Vec<Group>], name: impl Fn(&Group) -> Option<N>) {
-    let mut copies = BTreeMap::<N, Vec<_>>::new();
-    let flaw =
-        |it: &Group| (Reverse((it.frames, it.generation.map(|_| it.bytes))), it.id, it.folder);
+/// Of two folders' groups with one keyframe, one timestamp and about one date, keeps the fuller, or else the earlier run's.
+fn keep_best_copies(folders: &mut [Vec<Group>]) {
+    let name = |it: &Group| {
+        Some((it.picture?, it.due?.ticks())).filter(|_| !it.is_saved() && it.generation.is_none())
+    };
+    let mut copies = BTreeMap::<_, Vec<_>>::new();
+    let flaw = |it: &Group| (Reverse(it.frames), it.id, it.folder);
     for group in folders.iter().flatten() {
         if let Some(name) = name(group) {
             copies.entry(name).or_default().push((group.start, flaw(group)));

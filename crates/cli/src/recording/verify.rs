@@ -1,14 +1,16 @@
 //! `swarmcast verify`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use swarmcast_proto::{GenerationNumber, Lineage, MAX_RENDITIONS, Manifest, Stretch};
 use swarmcast_server::log::input::{Cover, InputFinding, replay_input, replay_reserves};
-use swarmcast_server::log::{CopiedRun, Finding, Flaw, has_log, replay};
+use swarmcast_server::log::{Finding, Flaw, Generations, generation_folders, has_log, replay};
 
 use super::hls_input;
-use super::runs::{Runs, Sessions, deletion, unsaved};
+use super::runs::{Runs, Sessions, deletion, loser, unsaved};
+use super::sources::inputs_in;
 use crate::link_file;
 use crate::quantity::megabytes;
 
@@ -52,76 +54,31 @@ impl Tally {
 
 pub fn verify(args: &VerifyArgs) -> Result<()> {
     let (mut out, stream) = (io::stdout().lock(), link_file::read(&args.data)?.stream);
-    let [mut input, mut reserves, mut log, mut copies] =
+    let [mut input, mut reserves, mut log, mut rewind] =
         ["saved input", "off-air video", "log", "copy of the other origin's log"]
             .map(|name| Tally { name, flaws: 0, is_end_known: true });
-
-    let mut sessions = Sessions::default();
-    let mut segments = hls_input::Index::default();
-    replay_input(&args.data, |finding| -> Result<()> {
-        match finding {
-            InputFinding::Intact(record) => {
-                sessions.push(&record);
-                segments.push(&record);
-            }
-            InputFinding::SentAs(_) => {}
-            InputFinding::Unsaved(time) => writeln!(out, "{}", unsaved(time))?,
-            InputFinding::Other(finding) => input.report(&finding, &mut out)?,
-        }
-        Ok(())
-    })?;
-    for (file, len) in Cover::damaged_in(&args.data) {
-        let flaw = Flaw::Damaged(len as usize);
-        input.report(&Finding::Flawed { file, offset: 0, flaw }, &mut out)?;
-    }
-    // Reserves are the first to give way on a full disk, which loses nothing that was on air.
-    replay_reserves(&args.data, |finding| -> Result<()> {
-        match finding {
-            InputFinding::Intact(record) => sessions.push(&record),
-            InputFinding::Other(finding) => reserves.report(&finding, &mut out)?,
-            _ => {}
-        }
-        Ok(())
-    })?;
-    sessions.describe().try_for_each(|session| writeln!(out, "{session}"))?;
-    for (input, timeline) in segments.finish() {
-        hls_input::describe_jumps(&timeline)
-            .try_for_each(|it| writeln!(out, "Input {input}: {it}"))?;
+    let inputs = inputs_in(std::slice::from_ref(&args.data));
+    for (nth, path) in inputs.iter().enumerate() {
+        let prefix = if nth == 0 { String::new() } else { format!("{}: ", path.display()) };
+        let sentences = verify_input(path, [&mut input, &mut reserves], &mut out)?;
+        sentences.iter().try_for_each(|it| writeln!(out, "{prefix}{it}"))?;
     }
 
-    let (copied, damage) = CopiedRun::all_in(&args.data)?;
-    damage.iter().try_for_each(|it| copies.report(it, &mut out))?;
-    let mut copied_runs = Runs::default();
-    for run in &copied {
-        run.replay(&args.data, &stream, |finding| -> Result<()> {
-            match finding {
-                Finding::Intact(generation) => copied_runs.push(&generation),
-                Finding::Flawed { flaw: Flaw::Unsigned, .. } => {
-                    copies.report(&finding, &mut out)?
-                }
-                _ => {}
-            }
-            Ok(())
-        })?;
+    let (mut copies, mut copied_runs) = (Generations::default(), Runs::default());
+    let [.., old_copies] = generation_folders(&args.data);
+    for finding in copies.add(&old_copies, &stream, 0..u64::MAX)? {
+        rewind.report(&finding, &mut out)?;
     }
+    copies.manifests().for_each(|it| copied_runs.push(it));
     copied_runs
         .describe()
         .try_for_each(|run| writeln!(out, "Copied from the other origin: {run}"))?;
 
-    let (mut generations, mut bytes, mut runs) = (0_u64, 0, Runs::default());
+    let (mut intact, mut misnumbered) = (Vec::new(), Vec::new());
     let visit = |finding| -> Result<()> {
         match finding {
-            Finding::Intact(generation) => {
-                let manifest = generation.manifest();
-                runs.push(&generation);
-                generations += 1;
-                bytes += u64::from(manifest.len);
-                if args.list {
-                    let hash = hex::encode(manifest.hash);
-                    writeln!(out, "{} {hash} {}", manifest.number(), manifest.len)?;
-                }
-            }
-            Finding::Misnumbered(generation) => runs.push(&generation),
+            Finding::Intact(generation) => intact.push(generation.manifest().clone()),
+            Finding::Misnumbered(generation) => misnumbered.push(generation.manifest().clone()),
             finding => log.report(&finding, &mut out)?,
         }
         Ok(())
@@ -130,15 +87,22 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
         replay(&args.data, &stream, visit)?;
     } else {
         ensure!(
-            !copied.is_empty(),
+            copies.manifests().next().is_some(),
             "{} has no log: its match never began on this server, or the folder `log` was not copied",
             args.data.display()
         );
     }
-    runs.describe().try_for_each(|run| writeln!(out, "{run}"))?;
-    writeln!(out, "{generations} generations ({}) are intact.", megabytes(bytes))?;
+    intact.sort_by_key(|it| (it.id.epoch.run(), it.term().run(), it.time, it.id));
+    for manifest in intact.iter().filter(|_| args.list) {
+        writeln!(out, "{} {} {}", manifest.number(), hex::encode(manifest.hash), manifest.len)?;
+    }
+    let mut runs = Runs::default();
+    intact.iter().chain(&misnumbered).for_each(|it| runs.push(it));
+    runs.describe().chain(describe_terms(&intact)).try_for_each(|it| writeln!(out, "{it}"))?;
+    let bytes = megabytes(intact.iter().map(|it| u64::from(it.len)).sum());
+    writeln!(out, "{} generations ({bytes}) are intact.", intact.len())?;
 
-    for Tally { name, flaws, .. } in [&log, &input, &reserves, &copies] {
+    for Tally { name, flaws, .. } in [&log, &input, &reserves, &rewind] {
         ensure!(
             *flaws == 0,
             "the {name} has flaws ({flaws}); `swarmcast export` saves what is intact"
@@ -155,4 +119,54 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
          copy that file too"
     );
     Ok(())
+}
+
+/// Reports what is wrong with the input and the reserves in the folder `data`, and returns what they hold.
+fn verify_input(
+    data: &Path,
+    [input, reserves]: [&mut Tally; 2],
+    out: &mut impl Write,
+) -> Result<Vec<String>> {
+    let (mut sessions, mut segments) = (Sessions::default(), hls_input::Index::default());
+    replay_input(data, |finding| -> Result<()> {
+        match finding {
+            InputFinding::Intact(record) => {
+                sessions.push(&record);
+                segments.push(&record);
+            }
+            InputFinding::SentAs(_) => {}
+            InputFinding::Unsaved(time) => writeln!(out, "{}", unsaved(time))?,
+            InputFinding::Other(finding) => input.report(&finding, out)?,
+        }
+        Ok(())
+    })?;
+    for (file, len) in Cover::damaged_in(data) {
+        let flaw = Flaw::Damaged(len as usize);
+        input.report(&Finding::Flawed { file, offset: 0, flaw }, out)?;
+    }
+    // Reserves are the first to give way on a full disk, which loses nothing that was on air.
+    replay_reserves(data, |finding| -> Result<()> {
+        match finding {
+            InputFinding::Intact(record) => sessions.push(&record),
+            InputFinding::Other(finding) => reserves.report(&finding, out)?,
+            _ => {}
+        }
+        Ok(())
+    })?;
+    let mut sentences = Vec::from_iter(sessions.describe());
+    for (input, timeline) in segments.finish() {
+        sentences
+            .extend(hls_input::describe_jumps(&timeline).map(|it| format!("Input {input}: {it}")));
+    }
+    Ok(sentences)
+}
+
+/// A sentence for each takeover within an epoch, and for each term that lost.
+fn describe_terms(manifests: &[Manifest]) -> Vec<String> {
+    let lineage = Lineage::from_iter(manifests);
+    let first = |it: &Stretch| GenerationNumber { term: it.term, seq: it.seqs.start };
+    let later = lineage.chain(0).into_iter().filter(|it| it.term != it.epoch);
+    let losers = (0..MAX_RENDITIONS as u8).flat_map(|it| lineage.losers(it));
+    let takeovers = later.map(|it| format!("A new term goes on from {}.", first(&it)));
+    takeovers.chain(losers.map(|it| format!("{}.", loser(first(&it), it.seqs.len())))).collect()
 }

@@ -10,9 +10,9 @@ use swarmcast_media::objects::{Label, RecordingReader, Timeline};
 use swarmcast_proto::Instant;
 use swarmcast_server::log::input::Cover;
 
+use super::folder::Folder;
 use super::folder_reader::{self, Choice, Notes, TRY_THE_LOG};
 use super::hls_input::{self, HAS_OTHERS};
-use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::take_reader::NOT_COPIED;
 

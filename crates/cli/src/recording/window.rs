@@ -38,6 +38,10 @@ impl Window {
     /// The groups that it touches in each of the `files`. An offset counts through them in turn. A date
     /// is sought in them all, unless the first has the whole window.
     pub fn select<'a>(&self, files: &'a [Vec<Group>]) -> Result<Vec<&'a [Group]>> {
+        // Video with no timestamps has no length to go by.
+        if self.is_everything() {
+            return Ok(files.iter().map(Vec::as_slice).collect());
+        }
         let (mut chosen, mut total) = (Vec::new(), TimeDelta::ZERO);
         for groups in files {
             let from = match self.from.unwrap_or(Start::After(TimeDelta::ZERO)) {

@@ -8,11 +8,11 @@ use anyhow::{Result, ensure};
 use swarmcast_media::{Container, Exported, Format, InputExporter, Joint, Part};
 
 use super::destination::Destination;
+use super::folder::Folder;
 use super::folder_reader::Choice;
 use super::index::{Group, GroupId};
 use super::lone_sound::LoneSound;
 use super::primer::Primer;
-use super::sequels::Folder;
 use super::slice::{Slice, Take};
 use super::sound_joints::sound_joints;
 use super::video;

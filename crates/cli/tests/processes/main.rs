@@ -40,6 +40,7 @@ mod on_air;
 mod origin_faults;
 #[cfg(target_os = "linux")]
 mod packages;
+mod paired_folders;
 mod playback;
 mod reach;
 #[cfg(target_os = "linux")]

@@ -416,11 +416,15 @@ fn what_two_parted_origins_both_broadcast_from_a_file_is_exported_once() {
 
 #[test]
 fn the_copies_of_the_other_origins_log_are_exported_and_verified() {
-    let (rig, first, second) = (Rig::new(), clip(2), clip(1));
-    record_pair(&rig, &[&first], &[&second]);
+    let (rig, first) = (Rig::new(), clip(2));
+    let second = remuxed(&Footage::shoot(&rig, 1), "-vf negate -c:v libx264 -f mpegts");
+    let second = &second[second.chunks(188).position(|it| it[1..3] == [0x40, 0]).unwrap() * 188..];
+    record_pair(&rig, &[&first], &[second]);
     let sent = ["a", "b"].map(|it| rig.output_of(&format!("export {it} --rendition 0")));
     fs::rename(rig.path("a/log"), rig.path("b/rewind")).unwrap();
     assert!(rig.output_of("export b") == second);
+    rig.output_of("export b --output match.ts");
+    assert!(fs::read(rig.path("match-2.ts")).unwrap() == sent[0]);
     assert!(rig.output_of("export b --rendition 0") == sent.concat());
 
     fs::create_dir(rig.path("c")).unwrap();

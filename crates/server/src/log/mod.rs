@@ -3,7 +3,6 @@
 //! Journal entry 03 gives the reasons for its shape.
 
 mod archive;
-mod copied_runs;
 mod copy;
 #[cfg(test)]
 mod crash_states;
@@ -16,6 +15,7 @@ mod finding;
 mod folders;
 mod forecast;
 mod frame;
+mod generations;
 pub mod input;
 mod past;
 mod recent;
@@ -38,7 +38,6 @@ use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 pub use archive::{Archive, Group, Logs};
 pub(crate) use archive::{Index, SAME_KEYFRAME};
-pub use copied_runs::{CopiedRun, runs_held};
 pub use copy::{CopyDisk, CopyThread};
 use disk::{Disk, Folder};
 use ends::EndsFile;
@@ -46,6 +45,7 @@ pub use error::LogError;
 pub use finding::{Finding, Flaw};
 pub use folders::create_durably;
 use folders::{HELD, keep_private, segments_in};
+pub use generations::{Generations, Held, runs_held};
 use input::{InputTap, Sent, WriterThread};
 pub use past::{Past, PastWatch};
 pub use recent::recent;

@@ -23,7 +23,7 @@ pub enum Step<'a> {
 pub struct Place<'a> {
     pub segment: u64,
     file: &'a Path,
-    offset: usize,
+    pub offset: usize,
 }
 
 impl Place<'_> {

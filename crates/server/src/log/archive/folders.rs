@@ -15,10 +15,6 @@ pub(super) fn folder_of(data: &Path, source: Source) -> Folder {
     })
 }
 
-pub(in crate::log) fn copies_in(data: &Path) -> Folder {
-    folder_of(data, Source::Copies)
-}
-
 /// Whether the disk has room for what can be done without. The log is trimmed at twice the floor.
 pub(super) fn has_spare_room(data: &Path) -> bool {
     Capacity::of(data).ok().flatten().is_none_or(|it| it.free > 3 * it.floor())

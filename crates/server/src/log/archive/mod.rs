@@ -28,7 +28,6 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use swarmcast_proto::{Generation, GenerationId, Manifest, StreamKey, TimeDelta};
 
 use self::cursor::Cursor;
-pub(super) use self::folders::copies_in;
 use self::folders::{folder_of, has_spare_room};
 pub(crate) use self::index::Index;
 use self::index::{Entry, Source};

@@ -225,7 +225,9 @@ fn copies_that_have_lost_their_end_or_all_their_files_are_found_to_be_damaged() 
     fs::create_dir(folder.path()).and_then(|()| EndsFile::beside(folder.path()).create()).unwrap();
     let (mut copies, _) = Segments::recover(folder, u64::MAX).unwrap();
     copies.commit(made.iter().map(Generation::to_record)).unwrap();
-    let is_damaged = || !crate::log::CopiedRun::all_in(data.path()).unwrap().1.is_empty();
+    let (rewind, stream) = (data.path().join("rewind"), key().stream());
+    let findings = || crate::log::Generations::default().add(&rewind, &stream, 0..u64::MAX);
+    let is_damaged = || !findings().unwrap().is_empty();
     assert!(!is_damaged());
     let path = folder_of(data.path(), Source::Copies).path_of(0);
     fs::write(&path, frame(&made[0].to_record())).unwrap();

@@ -1,0 +1,185 @@
+//! What `export` and `verify` make of the folders of a pair, which have each other's log and input.
+//! The folders are put together from those of lone origins, so that each has an exact fault.
+
+use std::fs;
+
+use swarmcast_proto::wire::{Term, term_fields};
+use swarmcast_proto::{Epoch, Generation, SigningKey};
+use swarmcast_server::log::{Finding, LogError, replay};
+
+use crate::recording::record;
+use crate::rig::*;
+
+fn key(rig: &Rig) -> SigningKey {
+    let secret = hex::decode(fs::read_to_string(rig.path("key")).unwrap().trim()).unwrap();
+    SigningKey::from_bytes(&secret.try_into().unwrap())
+}
+
+/// Records the `input` in the folder `name`, and returns its log.
+fn recorded(rig: &Rig, name: &str, input: &[u8]) -> Vec<Generation> {
+    record(rig, input, "--key key");
+    let mut log = Vec::new();
+    let visit = |finding| {
+        log.extend(if let Finding::Intact(it) = finding { Some(it) } else { None });
+        Ok::<_, LogError>(())
+    };
+    replay(&rig.path("data"), &key(rig).stream(), visit).unwrap();
+    fs::rename(rig.path("data"), rig.path(name)).unwrap();
+    log
+}
+
+/// The standby's `nth` term, which signs the `bytes` of these generations after `tail`.
+fn term(rig: &Rig, nth: u64, tail: &Generation, bytes: &[Generation]) -> Vec<Generation> {
+    let (epoch, mut previous) = (tail.id().epoch, tail.manifest().clone());
+    let id = Epoch { count: epoch.count + nth, nonce: 1 << 63 | nth << 8, rendition: 0 };
+    let (from, parent) = (previous.id.seq + 1, previous.term().check());
+    let sign = |like: &Generation| {
+        let mut manifest = like.manifest().clone();
+        manifest.id = previous.id.next();
+        let term = Term { id, from, parent, follows: previous.short_hash() };
+        manifest.extensions.set(term_fields::TERM, &term);
+        let signed = Generation::sign(manifest, like.bytes().into(), &key(rig));
+        previous = signed.manifest().clone();
+        signed
+    };
+    bytes.iter().map(sign).collect()
+}
+
+/// Replaces the log of the folder `name`, which has then followed the other origin.
+fn shelve(rig: &Rig, name: &str, log: &[Generation], backfill: &[Generation]) {
+    for (shelf, generations) in [("log", log), ("backfill", backfill)] {
+        let folder = rig.path(name).join(shelf);
+        _ = fs::remove_dir_all(&folder);
+        fs::create_dir_all(&folder).unwrap();
+        let frames = generations.iter().map(Generation::to_record).flat_map(|record| {
+            let (len, hash) = (record.len() as u32, blake3::hash(&record));
+            [b"SWL1", &len.to_le_bytes(), &(!len).to_le_bytes(), &hash.as_bytes()[..8], &record]
+                .concat()
+        });
+        fs::write(folder.join("000000000000.seg"), Vec::from_iter(frames)).unwrap();
+        fs::write(folder.with_extension("ends"), []).unwrap();
+    }
+}
+
+/// Gives the folder `to` a copy of the input of the folder `from`, which that `server` saved.
+fn copy_input(rig: &Rig, from: &str, to: &str, server: &str) {
+    let copy = rig.path(to).join("copies").join(server);
+    fs::create_dir_all(copy.join("input")).unwrap();
+    fs::copy(rig.path(from).join("input.ends"), copy.join("input.ends")).unwrap();
+    for file in crate::saved_input::input_files(&rig.path(from)) {
+        fs::copy(&file, copy.join("input").join(file.file_name().unwrap())).unwrap();
+    }
+}
+
+fn notes(rig: &Rig, command: &str) -> String {
+    let output = rig.command(command).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// A place near the middle, between two keyframes.
+fn mid_group(log: &[Generation]) -> usize {
+    let is_plain = |it: &[Generation]| it.iter().all(|it| !it.manifest().keyframe);
+    log.len() / 2 + 1 + log[log.len() / 2..].windows(3).position(is_plain).unwrap()
+}
+
+#[test]
+fn a_log_is_read_by_its_numbers_and_links_whatever_the_order_of_its_files() {
+    let (rig, clip) = (Rig::new(), clip(6));
+    let log = recorded(&rig, "a", &clip);
+    let at = mid_group(&log);
+    let later = term(&rig, 1, &log[at - 1], &log[at..]);
+    let backwards = Vec::from_iter(log[..at + 2].iter().rev().cloned());
+    shelve(&rig, "a", &later, &backwards);
+    assert!(rig.output_of("export a --rendition 0") == clip);
+    // The first term signed two more, of the same pictures.
+    let said = notes(&rig, "export a --rendition 0 --output match.ts");
+    assert!(
+        said.contains(&format!("2 generations that were broadcast, from {}", log[at].number()))
+    );
+    assert!(!rig.path("match-2.ts").exists(), "{said}");
+
+    let verified = String::from_utf8(rig.output_of("verify a --list")).unwrap();
+    let listed = verified.lines().filter(|it| it.split(' ').count() == 3);
+    let numbers = log[..at + 2].iter().chain(&later).map(|it| it.number().to_string());
+    assert!(listed.map(|it| it.split(' ').next().unwrap()).eq(numbers), "{verified}");
+    assert!(verified.contains(&format!("A new term goes on from {}", later[0].number())));
+    assert!(verified.contains("has replaced 2 generations") && !verified.contains("stops before"));
+}
+
+#[test]
+fn a_losing_term_with_other_video_is_exported_beside_the_match() {
+    let (rig, clip) = (Rig::new(), clip(6));
+    let source =
+        "-f lavfi -i smptebars=size=160x90:rate=25 -t 2 -pix_fmt yuv420p -g 25 -f mpegts -";
+    let slate = ffmpeg(source).output().unwrap().stdout;
+    let (log, other) = (recorded(&rig, "a", &clip), recorded(&rig, "slate", &slate));
+    let lost = term(&rig, 1, &log[2], &other[..other.len() - 1]);
+    let at = mid_group(&log);
+    let won = term(&rig, 2, &log[at - 1], &log[at..]);
+    shelve(&rig, "a", &[&log[..at], &won].concat(), &lost);
+    for (name, flags) in [("sent", "--rendition 0"), ("saved", "")] {
+        let said = notes(&rig, &format!("export a {flags} --output {name}.ts"));
+        assert!(fs::read(rig.path(format!("{name}.ts"))).unwrap() == clip, "{said}");
+        let beside = fs::read(rig.path(format!("{name}-2.ts"))).unwrap();
+        assert!(
+            beside.len() > slate.len() * 9 / 10
+                && slate.windows(beside.len()).any(|it| it == beside)
+        );
+        assert!(said.contains(&format!("around {}, is in", lost[0].number())), "{said}");
+    }
+}
+
+#[test]
+fn either_folder_or_both_give_the_whole_match_though_each_origin_saved_only_a_part() {
+    let (rig, clip) = (Rig::new(), clip(12));
+    let log = recorded(&rig, "whole", &clip);
+    let at = |tenths: usize| clip.len() * tenths / 10;
+    recorded(&rig, "a", &clip[..at(6)]);
+    recorded(&rig, "b", &clip[at(3)..]);
+    copy_input(&rig, "a", "b", "origin");
+    copy_input(&rig, "b", "a", "standby");
+    ["a", "b"].iter().for_each(|it| shelve(&rig, it, &log[9..], &log[..9]));
+    for folders in ["a", "b", "a b", "b a"] {
+        assert!(rig.output_of(&format!("export {folders}")) == clip, "{folders}");
+        assert_eq!(notes(&rig, &format!("export {folders}")), "");
+    }
+    let file = crate::saved_input::input_files(&rig.path("b/copies/origin")).remove(0);
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[at(1)] ^= 1;
+    fs::write(file, bytes).unwrap();
+    rig.spawn("verify b").fails_with("the saved input has flaws");
+    assert!(rig.output_of("export b") == clip);
+}
+
+#[test]
+fn the_log_supplies_what_a_dead_origin_had_not_copied_of_its_input() {
+    let (rig, clip) = (Rig::new(), clip(12));
+    let log = recorded(&rig, "whole", &clip);
+    recorded(&rig, "a", &clip[..clip.len() * 3 / 10]);
+    recorded(&rig, "b", &clip[clip.len() * 7 / 10..]);
+    copy_input(&rig, "a", "b", "origin");
+    shelve(&rig, "b", &log, &[]);
+    assert_eq!(notes(&rig, "export b --output match.ts"), "");
+    assert!(fs::read(rig.path("match.ts")).unwrap() == clip);
+}
+
+#[test]
+fn a_session_that_an_old_disk_has_the_start_of_goes_on_in_the_copy() {
+    let (rig, clip) = (Rig::new(), clip(6));
+    recorded(&rig, "a", &clip);
+    copy_input(&rig, "a", "a", "origin");
+    shelve(&rig, "a", &[], &[]);
+    let [own, copy] =
+        ["a", "a/copies/origin"].map(|it| crate::saved_input::input_files(&rig.path(it)).remove(0));
+    let (bytes, mut cut) = (fs::read(&own).unwrap(), 0);
+    while cut < bytes.len() * 5 / 12 {
+        cut += 20 + u32::from_le_bytes(*bytes[cut + 4..].first_chunk().unwrap()) as usize;
+    }
+    fs::write(own, &bytes[..cut]).unwrap();
+    fs::write(copy, &bytes[cut..]).unwrap();
+    ["a/input.ends", "a/copies/origin/input.ends"]
+        .iter()
+        .for_each(|it| fs::write(rig.path(it), []).unwrap());
+    assert!(rig.output_of("export a") == clip);
+}
