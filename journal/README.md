@@ -1217,6 +1217,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4651. Sending again](4651-sending-again.md)
 - [4700. Two packagers have two clocks and two counts](4700-two-packagers-have-two-clocks.md)
 - [4701. Two showings, or a wrong clock](4701-two-showings-or-a-wrong-clock.md)
+- [4702. An export goes by numbers](4702-an-export-goes-by-numbers.md)
 - [4750. Pictures that ffmpeg holds](4750-pictures-that-ffmpeg-holds.md)
 - [4751. Backlogs that drain slowly](4751-backlogs-that-drain-slowly.md)
 - [4752. A ladder goes on from the log](4752-a-ladder-goes-on-from-the-log.md)
