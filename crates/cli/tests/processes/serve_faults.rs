@@ -1,5 +1,6 @@
 //! What the API has confirmed outlasts kills, and disks that come back old or empty.
 
+use std::collections::BTreeSet;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, thread};
@@ -159,19 +160,27 @@ fn a_server_that_returns_gets_the_recordings_of_matches_that_ran_while_it_was_aw
     let (a, b) = (pair.start("a"), pair.start("b"));
     on_both(&a, "PUT", "/api/streams/derby");
     drop(b);
+    let mut folders = Vec::new();
+    let listing = |data: &str, folder: &str| {
+        let verified = rig.command(&format!("verify {data}/streams/{folder} --list")).output();
+        let listing = String::from_utf8(verified.unwrap().stdout).unwrap();
+        BTreeSet::from_iter(
+            listing.lines().filter(|it| it.split(' ').count() == 3).map(String::from),
+        )
+    };
     for (name, settings) in [("derby", json!({})), ("cup", json!({"tickets": true}))] {
         let stream = a.put(name, &settings);
         let _encoder = go_live(&a.process, || footage.publisher(text(&stream["publish"]["main"])));
-        a.wait_for(&format!("{name} live"));
+        let all = fs::read_dir(rig.path("a/streams")).unwrap();
+        let mut all = all.map(|it| it.unwrap().file_name().into_string().unwrap());
+        let folder = all.find(|it| it.starts_with(name)).unwrap();
+        wait_until("some is recorded", || listing("a", &folder).len() > 10);
+        folders.push(folder);
     }
     a.ok("POST", "/api/streams/cup/end", "");
     let holdings = |data: &str| {
-        ["derby", "cup"].map(|name| {
-            let run = |verb: &str| rig.command(&format!("{verb} {data}/streams/{name}")).output();
-            let listing = String::from_utf8(run("verify --list").unwrap().stdout).unwrap();
-            let numbers = listing.lines().filter(|it| it.split(' ').count() == 3).map(String::from);
-            (std::collections::BTreeSet::from_iter(numbers), run("export").unwrap().stdout)
-        })
+        let export = |it| rig.command(&format!("export {data}/streams/{it}")).output().unwrap();
+        Vec::from_iter(folders.iter().map(|it| (listing(data, it), export(it).stdout)))
     };
     let _b = pair.start("b");
     wait_until("the standby has both", || holdings("b") == holdings("a"));

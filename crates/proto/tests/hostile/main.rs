@@ -1,6 +1,7 @@
 //! Disasters and attacks, on virtual time with real cryptography. `docs/security.md` is the index.
 
 mod addresses;
+mod backfill;
 mod closed_pipes;
 mod endings;
 mod failover;

@@ -11,7 +11,7 @@ const USUAL_SYNC: Between<TimeDelta> =
 const STALLED_SYNC: Between<TimeDelta> =
     Between { low: TimeDelta::millis(50), high: TimeDelta::millis(250) };
 const STALL_CHANCE: f64 = 0.005;
-const OLD_DISK_AGE: TimeDelta = TimeDelta::secs(30);
+pub const OLD_DISK_AGE: TimeDelta = TimeDelta::secs(30);
 
 /// A log of generations. Only their numbers are kept, since a restart reads back nothing else.
 #[derive(Debug)]

@@ -3,6 +3,7 @@
 //! Each end has a random name, and each packet names both ends. Only a packet that has our name in it is
 //! believed, so none from an earlier run is. When either name changes, both lanes begin afresh.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use rand::{Rng, SeedableRng};
@@ -28,6 +29,7 @@ const KEEPALIVE: TimeDelta = TimeDelta::millis(250);
 const SILENCE: TimeDelta = TimeDelta::secs(3);
 /// The node's limiter drops whatever exceeds 20 ms of the cap, viewers' packets too.
 const BURST: TimeDelta = TimeDelta::millis(4);
+const MOST_CALLERS: usize = 8;
 const PACKET_BYTES: u64 = 1_280;
 
 /// The first always goes ahead of the second.
@@ -90,7 +92,8 @@ pub(super) struct Link {
     session: Option<Session>,
     /// Earlier names of the other end.
     retired: Vec<u64>,
-    hello_for: Option<u64>,
+    /// The names that have called without ours. Replayed packets must not crowd out the true one.
+    callers: BTreeSet<u64>,
     greeted: Instant,
     last_sent: Instant,
     pub pace: Pace,
@@ -109,7 +112,7 @@ impl Link {
             rng,
             session: None,
             retired: Vec::new(),
-            hello_for: None,
+            callers: BTreeSet::new(),
             greeted: Instant::LONG_AGO,
             last_sent: Instant::LONG_AGO,
             pace: Pace::new(now),
@@ -154,7 +157,7 @@ impl Link {
         let CopyPacket { sender, counter, .. } = packet;
         let Packet { to, stamp, body } = self.seal.open(packet).filter(|_| sender != self.ours)?;
         if to != Some(self.ours) {
-            self.hello_for = Some(sender);
+            self.callers.extend((self.callers.len() < MOST_CALLERS).then_some(sender));
             return None;
         }
         let is_known = self.session.as_ref().is_some_and(|it| it.theirs == sender);
@@ -212,9 +215,10 @@ impl Link {
 
     pub fn pump(&mut self, now: Instant, partner: SocketAddr, net: &mut impl Net) {
         if now >= self.hello_due() {
-            let to = self.hello_for.take();
             self.greeted = now;
-            self.send(now, (partner, to), Body::Hello, net);
+            for caller in std::mem::take(&mut self.callers) {
+                self.send(now, (partner, Some(caller)), Body::Hello, net);
+            }
         }
         let theirs = self.session.as_ref().map(|it| it.theirs);
         while now >= self.next_chunk
@@ -259,7 +263,7 @@ impl Link {
 
     /// Anyone can replay a packet that calls for one, so they are few.
     fn hello_due(&self) -> Instant {
-        self.hello_for.map_or(Instant::NEVER, |_| self.greeted + LEAST_PROBE_DELAY * 2)
+        self.callers.first().map_or(Instant::NEVER, |_| self.greeted + LEAST_PROBE_DELAY * 2)
     }
 
     fn probe_due(&self) -> Instant {

@@ -1,0 +1,42 @@
+# 4550. The link between two origins
+
+**The problem.** A standby can go on from the origin's log only if it has that log within a few milliseconds. The first form of the copy sent it in the clear, unpaced and outside the ledger, and starved a thin uplink. It made up nothing older than 4 s.
+
+**The design.** One sealed link between the two UDP ports, with a live lane and a lane for backfill, in `origin/copy/`. It has no I/O, so the simulator and the hostile rig run it.
+
+| Option | Verdict |
+|---|---|
+| HTTP, as the copy for `--rewind` did | Not built. The simulator could not drive it, and the ledger would pay for it only after the fact. |
+| The viewers' Noise connections | Not built. Their keys are new at each start, so the origins would still have to prove who they are. They give no order or repair either. |
+| A key for each run, from the stream's secret key | Chosen. It has no forward secrecy, but whoever has that key can read the disk too. |
+| A window, with a timeout that sends again | Not built. It stalls on a link that is cut one way, which is just when the standby is about to need the log. A chunk is sent again only once a later packet has been confirmed without it. |
+
+**Its share.** The live copy comes after what viewers cannot do without, and before growth. Behind growth it would get nothing at the peak, where a takeover matters most. Backfill has 3% of the cap there too, and otherwise half of what nobody asks for.
+
+**A line that is slower than the cap** is found by the round trip, as LEDBAT does. These are from the unit tests, with 1 Mbit/s of video and a round trip of 40 ms. The first two columns are a backfill on a line of 3 Mbit/s.
+
+| Rule | Median queue | Longest | What else failed |
+|---|---|---|---|
+| Grow by half in each 200 ms, and cut to 0.7 | 56 ms | Not read | The live copy queued over 600 ms on a line of 0.7 Mbit/s. |
+| Grow by 6% for 10 s after a cut | Under 40 ms | Under 400 ms | With 60 ms of jitter and 10% loss, a backfill did not end in 120 s. It took jitter for a queue. |
+| Allow for jitter, as RFC 3550 measures it | Under 40 ms | 501 ms | A growing queue passed for jitter. |
+| Measure jitter by falls alone, and grow by 35% | Under 40 ms | Under 400 ms | Nothing |
+
+**What it costs,** on real processes on loopback, with one feed of 6 Mbit/s for 30 s. These count IP bytes, heartbeats included, from one run.
+
+| | The origin | The standby |
+|---|---|---|
+| Sent, in copies of the feed | 2.18 | 1.10 |
+| Sent with no feed | 47 kbit/s | 47 kbit/s |
+| On the disk, in copies of the feed | 3.01, where 0.6 had 2 | 3.01, where 0.6 had 1, or 2 with `--rewind` |
+
+Nothing waits for the copy, so it adds no delay. Both had exited 1.5 s after their pipes closed.
+
+**An empty standby,** beside that feed and one viewer, who lost no frame and waited 0.1 s at most. There was no takeover. Each is one run, on a busy machine.
+
+| Cap | To copy | The log was whole after | The input too |
+|---|---|---|---|
+| 100 Mbit/s | 63 MB of each | 15.5 s | 37 s |
+| 2 Gbit/s | 204 MB of each | 13 s | 20 s |
+
+The second is far below its share. The pace takes some seconds to grow from 1 Mbit/s, and a round carries 4 MB at most. With 2% loss and three viewers, no second on the wire had over 17.4 Mbit of a cap of 20.
