@@ -17,12 +17,10 @@ const STEPS: usize = 4;
 /// What the cap is for, in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
-    /// Leases that are running, and the edge's cache fills.
+    /// Leases that are running, the edge's cache fills, and the least of the copy.
     Promised,
     /// What those who are watching cannot do without, and enough for joins to begin.
     Essential,
-    /// The live copy, without which a takeover loses frames, and enough for backfill to move at all.
-    Copy,
     /// What keeps those who are watching in their renditions. It comes out of the other swarms' shares alone.
     Counted,
     /// Letting more in: the joins themselves, and the seeding that a larger swarm needs.
@@ -118,12 +116,17 @@ impl Demands<'_> {
         let least_joins = joins.min(self.capacity.scaled(self.params.least_join_share));
         let least_backfill = if self.copy.has_backlog { LEAST_BACKFILL_SHARE } else { 0.0 };
         let least_copy = self.copy.live + self.capacity.scaled(least_backfill);
+        // The copy leaves the swarms their source. It goes before what viewers merely claim to need,
+        // which may be false, and which the other origin can give them once it has the copy.
+        let essential = self.swarms.iter().map(|swarm| swarm.essential).sum();
+        let raises = self.capacity.less(self.promised).less(essential);
+        let least_copy = least_copy.min(raises.less(least_joins));
         let mut demands = vec![
             Demand::new(Promised, self.promised),
             Demand::new(Essential, least_joins),
             Demand::new(Growth, joins.less(least_joins)).weighing(self.params.join_weight),
             Demand::new(Leases, leases),
-            Demand::new(Copy, least_copy),
+            Demand::new(Promised, least_copy),
             Demand::new(Backfill, self.copy.in_use.less(least_copy)),
         ];
         demands.extend(self.of_swarms(|_| Rate::ZERO));
@@ -134,8 +137,6 @@ impl Demands<'_> {
             unreachable!("there are six demands besides the swarms'");
         };
         let swarms = sum_by_swarm(swarms);
-        let essential = self.swarms.iter().map(|swarm| swarm.essential).sum();
-        let raises = self.capacity.less(self.promised).less(essential);
         let joins = least_joins + more_joins;
         let copy = copy + (backfill + idle).scaled(0.5);
         Ledger { swarms, idle, lacking: Vec::new(), joins, leases, raises, copy }
@@ -207,10 +208,10 @@ mod tests {
     }
 
     #[test]
-    fn the_live_copy_comes_after_what_viewers_cannot_do_without_and_backfill_after_all_else() {
+    fn the_live_copy_comes_after_only_a_swarms_source_and_backfill_after_all_else() {
         let shares = |essential, growth| {
             let [essential, growth, live, in_use] = [essential, growth, 10, 50].map(Rate::kbps);
-            let (counted, vital) = (Rate::ZERO, Rate::ZERO);
+            let (counted, vital) = (Rate::ZERO, growth.less(essential));
             let swarms =
                 &[SwarmNeeds { essential, counted, growth, comfort: growth, vital, weight: 1.0 }];
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
@@ -219,7 +220,7 @@ mod tests {
             let ledger = Demands { params, capacity, promised, joins, swarms, copy }.ledger();
             [ledger.swarms[0], ledger.copy].map(Rate::as_kbps)
         };
-        assert_eq!([shares(96, 96), shares(20, 500), shares(7, 7)], [[96, 4], [87, 13], [7, 53]]);
+        assert_eq!([shares(96, 96), shares(45, 500), shares(7, 7)], [[96, 4], [87, 13], [7, 53]]);
     }
 
     #[test]

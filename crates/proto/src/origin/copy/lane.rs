@@ -60,12 +60,10 @@ impl LaneSender {
         self.unconfirmed.first_key_value().is_none_or(|(&oldest, _)| oldest >= end)
     }
 
-    /// Gives up on the messages before `end`.
-    pub fn abandon(&mut self, end: u64) {
-        self.unconfirmed = self.unconfirmed.split_off(&end);
-        self.lost = self.lost.split_off(&end);
-        self.in_flight.retain(|&(seq, _)| seq >= end);
-        (self.floor, self.unsent.start) = (end, self.unsent.start.max(end));
+    /// Gives up on every message so far.
+    pub fn abandon_all(&mut self) {
+        let floor = self.unsent.end;
+        *self = Self { unsent: floor..floor, floor, ..Self::default() };
     }
 
     pub fn has_due(&self) -> bool {

@@ -40,8 +40,9 @@ const LIVE_TIME: TimeDelta = TimeDelta::secs(4);
 const LIVE_LAG: TimeDelta = TimeDelta::millis(400);
 /// What the live copy costs for each byte of video: headers, and a tenth sent twice.
 const LIVE_COST: f64 = 1.2;
-/// The live copy asks for enough to send what is waiting within this long.
+/// The live copy asks for enough to send what is waiting within this long, up to this share more.
 const CATCH_UP_TIME: TimeDelta = TimeDelta::secs(1);
+const MOST_CATCH_UP: f64 = 0.5;
 /// A batch takes about this long to send, within these bounds.
 const BATCH_TIME: TimeDelta = TimeDelta::secs(1);
 const LEAST_BATCH_BYTES: u64 = 64 << 10;
@@ -268,8 +269,8 @@ impl Copier {
         }
         let waiting = Rate::of(self.link.waiting_bytes(Lane::Live), CATCH_UP_TIME);
         CopyDemand {
-            live: signing.scaled(LIVE_COST) + waiting,
-            has_backlog: self.link.waiting_bytes(Lane::Backfill) > 0,
+            live: signing.scaled(LIVE_COST) + waiting.min(signing.scaled(MOST_CATCH_UP)),
+            has_backlog: self.link.waiting_bytes(Lane::Backfill) > 0 || waiting > signing,
             in_use: self.link.pace.sent_rate,
         }
     }
@@ -284,15 +285,14 @@ impl Copier {
         self.fetcher.on_timer(now);
         let forgotten = self.live_until.partition_point(|&(_, until)| until <= now);
         self.live_until.drain(..forgotten).for_each(|(label, _)| self.live.remove(&label));
-        while let Some(lane) = self.link.sender(Lane::Live)
-            && let Some((label, end, queued)) = self.unconfirmed.front()
-            && (lane.is_done_with(*end) || now - *queued > LIVE_TIME)
-        {
-            if !lane.is_done_with(*end) {
-                lane.abandon(*end);
-                self.live.remove(label);
+        if let Some(lane) = self.link.sender(Lane::Live) {
+            let confirmed = self.unconfirmed.partition_point(|&(_, end, _)| lane.is_done_with(end));
+            self.unconfirmed.drain(..confirmed);
+            // To give up on only the oldest would, on a thin line, send the start of each and the end of none.
+            if self.unconfirmed.front().is_some_and(|&(.., queued)| now - queued > LIVE_TIME) {
+                lane.abandon_all();
+                self.unconfirmed.drain(..).for_each(|(label, ..)| self.live.remove(&label));
             }
-            self.unconfirmed.pop_front();
         }
         self.link.pump(now, partner, net);
     }

@@ -305,6 +305,7 @@ fn the_live_copy_does_not_fill_a_line_that_is_too_thin_for_it() {
         pair.step();
         assert!(pair.ends[0].line_free - pair.now < TimeDelta::millis(600));
     }
+    assert!(pair.ends[1].followed.len() > 100, "{} of 250", pair.ends[1].followed.len());
     pair.stop_recording();
     pair.assert_levels_within_s(60);
 }
