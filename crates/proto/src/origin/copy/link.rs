@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use super::lane::{Chunk, LaneReceiver, LaneSender, Receipt};
-use super::pace::Pace;
+use super::pace::{LEAST_RATE, Pace};
 use super::seal::Seal;
 use crate::connection::ip_len;
 use crate::token_bucket::TokenBucket;
@@ -117,7 +117,7 @@ impl Link {
             last_sent: Instant::LONG_AGO,
             pace: Pace::new(now),
             bucket: TokenBucket::empty(0.0, 0.0, now),
-            rate: Rate::ZERO,
+            rate: LEAST_RATE,
             next_chunk: now,
         }
     }
@@ -147,10 +147,10 @@ impl Link {
     /// It may have this `share` of the cap, and the `live` lane needs so much.
     pub fn set_share(&mut self, now: Instant, share: Rate, live: Rate) {
         self.pace.update(now, live);
-        self.rate = share.min(self.pace.limit);
+        self.rate = share.min(self.pace.limit).max(LEAST_RATE);
         let depth = self.rate.bytes_in(BURST).max(PACKET_BYTES);
         self.bucket.set_rate(now, self.rate.as_bytes_per_sec() as f64, depth as f64);
-        self.next_chunk = self.next_chunk.min(now);
+        self.next_chunk = now + debt_time(&self.bucket, self.rate);
     }
 
     pub fn on_packet(&mut self, now: Instant, packet: CopyPacket) -> Option<Renewed> {
@@ -228,6 +228,8 @@ impl Link {
         {
             let bytes = self.send(now, (partner, theirs), Body::Chunk(lane, chunk), net);
             self.pace.on_chunk_sent(bytes);
+            self.bucket.charge(now, bytes);
+            self.next_chunk = now + debt_time(&self.bucket, self.rate);
         }
         let wants_reply = now >= self.probe_due();
         if wants_reply || self.session.as_ref().is_some_and(|it| now >= it.receipt_due) {
@@ -284,15 +286,12 @@ impl Link {
         let packet = self.seal.close(self.ours, &Packet { to, stamp: now.as_micros(), body });
         let message = TrackerMessage::Copy(packet).write();
         net.send_unconnected(address, &message);
-        let bytes = ip_len(address, 1 + message.len());
-        self.bucket.charge(now, bytes);
-        self.bucket.limit_debt();
-        let debt = (-self.bucket.level()).max(0.0) as u64;
-        self.next_chunk = match self.rate {
-            Rate::ZERO => Instant::NEVER,
-            rate => now + rate.time_for(debt),
-        };
         self.last_sent = now;
-        bytes
+        ip_len(address, 1 + message.len())
     }
+}
+
+/// How long `bucket` takes to repay what it owes.
+fn debt_time(bucket: &TokenBucket, rate: Rate) -> TimeDelta {
+    rate.time_for((-bucket.level()).max(0.0) as u64)
 }

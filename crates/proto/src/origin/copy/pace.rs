@@ -21,7 +21,8 @@ const CAUTIOUS_GROWTH: f64 = 1.06;
 /// The limit stays within this many times what is being sent, since more has not been tried.
 const UNTRIED: f64 = 4.0;
 const FIRST_LIMIT: Rate = Rate::kbps(1_000);
-const LEAST_LIMIT: Rate = Rate::kbps(32);
+/// However full the cap or the line, the origins can still tell each other what they lack.
+pub(super) const LEAST_RATE: Rate = Rate::kbps(32);
 const NO_SAMPLE: TimeDelta = TimeDelta::secs(3_600);
 
 pub(super) struct Pace {
@@ -104,7 +105,7 @@ impl Pace {
             is_lossy = self.lost_chunks as f64 > self.sent_chunks as f64 * HEAVY_LOSS;
             (self.sent_chunks, self.lost_chunks) = (0, 0);
         }
-        let cut = self.limit.min(self.sent_rate).scaled(CUT).max(LEAST_LIMIT);
+        let cut = self.limit.min(self.sent_rate).scaled(CUT).max(LEAST_RATE);
         if queue > SHORT_QUEUE || is_lossy {
             let is_long = queue.min(earlier_queue) > LONG_QUEUE;
             self.limit = if is_long { cut } else { cut.max(live.min(self.limit)) };
