@@ -1212,6 +1212,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4501. One leader](4501-one-leader.md)
 - [4502. How long a silence](4502-how-long-a-silence.md)
 - [4503. Objects across terms](4503-objects-across-terms.md)
+- [4550. The link between two origins](4550-the-link-between-two-origins.md)
+- [4551. Backfill](4551-backfill.md)
 - [4600. HLS is a function of the log](4600-hls-from-the-log.md)
 - [4650. Cuts by content](4650-cuts-by-content.md)
 - [4651. Sending again](4651-sending-again.md)
