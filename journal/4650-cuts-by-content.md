@@ -32,6 +32,12 @@ Chunks are numbered by their first millisecond. A cue now goes with the chunk th
 
 `cuts.rs` gives 32 of ffmpeg's feeds to two origins, six times each. One joins at a random place, and they get reads of different sizes. In FLV and MP4 every generation was the same from the joiner's first keyframe. In MPEG-TS they were the same from its second.
 
+Against 0.6, 159 pairs of simulated runs had a median change of -11 ms in the median delay, and of +0.0005 in `wire_cost`. Those builds also differ in the first form of terms, and in what the lab runs.
+
+## What is left
+
+Subtitles that are timed by their arrival, and the timestamps of carried MPEG-TS after a change of encoder, still depend on the origin. Both could be taken from the log as the sound's clock is.
+
 ## Wrong guesses
 
 - That MPEG-TS would agree from the first keyframe too. The sound of its first chunk may have been sent before it, and a correction of drift may have been pending.

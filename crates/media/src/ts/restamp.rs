@@ -117,6 +117,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic = "known issue"]
+    fn an_origin_that_missed_a_change_of_encoder_stamps_the_next_as_the_other_does() {
+        let [first, second] = [&[900_000, 0][..], &[0]].map(|starts| {
+            let (mut restamper, mut packets) = (Restamper::default(), Vec::new());
+            for &start in starts {
+                restamper.splice();
+                for ticks in [start, start + 7_200] {
+                    packets = encoder_from(ticks);
+                    restamper.apply(&mut packets);
+                }
+            }
+            packets
+        });
+        assert!(first == second, "known issue: only one has moved the timestamps");
+    }
+
+    #[test]
     fn each_encoder_carries_on_where_the_last_stopped_even_across_the_wrap() {
         for start in [900_000, TICKS_MASK - 20_000] {
             let (mut restamper, mut expected_at) = (Restamper::default(), start);

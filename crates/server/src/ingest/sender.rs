@@ -398,7 +398,9 @@ impl IngestSender {
                         self.operator.warn_of_dropped("--subtitles, which need H.264 and AAC");
                     }
                 } else {
-                    let run_began = *first_came.get_or_insert(part.came);
+                    // What was held in reserve, or is sent again, is older than its arrival.
+                    let date = self.joint.map_or(part.came, |_| self.dates.by_own_clock(part.came));
+                    let run_began = *first_came.get_or_insert(date);
                     self.subtitles.add_to(&mut part, run_began);
                     if part.keyframe {
                         let mark = self.marks.as_ref().and_then(|it| it());

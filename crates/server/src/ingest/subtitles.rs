@@ -148,22 +148,41 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic = "known issue"]
+    fn two_origins_make_the_same_chunk_of_a_live_cue() {
+        let [first, second] = [100, 103].map(|came_ms| {
+            let (subtitles, cues) =
+                (Subtitles::default(), webvtt::read(&b"00:00.000 --> 00:03.000\nGoal"[..]));
+            let cues = cues.map(|it| Cue::new(1, it.unwrap())).collect();
+            subtitles.0.lock().tracks.push(Track { language: "en".into(), is_live: true, cues });
+            let mut part = keyframe(Instant::ZERO + TimeDelta::millis(came_ms), 10);
+            subtitles.add_to(&mut part, Instant::ZERO);
+            part.bytes
+        });
+        assert!(first == second, "known issue: the cue is timed by the video's arrival");
+    }
+
+    fn keyframe(came: Instant, second: u64) -> Part {
+        Part {
+            rendition: 0,
+            came,
+            time: MediaTime::from_ticks(90_000 * second as i64),
+            bytes: b"\0\0\0\x10moof\0\0\0\x08mfhd".into(),
+            keyframe: true,
+            frames: 1,
+            start: std::time::Duration::from_secs(second),
+            duration: std::time::Duration::from_millis(40),
+        }
+    }
+
+    #[test]
     fn a_live_cue_is_not_repeated_through_a_backlog() {
         let (subtitles, came) = (Subtitles::default(), Instant::ZERO + TimeDelta::millis(100));
         let cues = webvtt::read(&b"00:00.000 --> 00:03.000\nGoal"[..]);
         let cues = cues.map(|it| Cue::new(1, it.unwrap())).collect();
         subtitles.0.lock().tracks.push(Track { language: "en".into(), is_live: true, cues });
         let has_cue = |second| {
-            let mut part = Part {
-                rendition: 0,
-                came,
-                time: MediaTime::from_ticks(90_000 * second as i64),
-                bytes: b"\0\0\0\x10moof\0\0\0\x08mfhd".into(),
-                keyframe: true,
-                frames: 1,
-                start: std::time::Duration::from_secs(second),
-                duration: std::time::Duration::from_millis(40),
-            };
+            let mut part = keyframe(came, second);
             subtitles.add_to(&mut part, Instant::ZERO);
             part.bytes.windows(4).any(|it| it == b"Goal")
         };
