@@ -32,7 +32,9 @@ Chunks are numbered by their first millisecond. A cue now goes with the chunk th
 
 `cuts.rs` gives 32 of ffmpeg's feeds to two origins, six times each. One joins at a random place, and they get reads of different sizes. In FLV and MP4 every generation was the same from the joiner's first keyframe. In MPEG-TS they were the same from its second.
 
-Against 0.6, 159 pairs of simulated runs had a median change of -11 ms in the median delay, and of +0.0005 in `wire_cost`. Those builds also differ in the first form of terms, and in what the lab runs.
+Against 0.6, 159 pairs of simulated runs had a median change of -11 ms in the median delay, and of +0.0005 in `wire_cost`. Those builds also differ in the first form of terms, and in what the lab runs. Four sets were worse. With only the cuts changed, `offices_lose_a_tracker_and_the_origin` and `uplinks_fall_behind_a_weak_crowd` were not.
+
+The other two sets are one scenario, `softening_is_slow_to_make_room`. Its `served` fell from 0.847, 0.825 and 0.873 to 0.770, 0.763 and 0.752, though on seven other seeds the means were 0.804 and 0.810. The earlier cut had made the stream seem faster, by up to 5% in its first second. With the last frame's time counted, those three seeds gave 0.850, 0.815 and 0.832. The other sets were not run again.
 
 ## What is left
 
