@@ -33,6 +33,7 @@ Real programs on one overloaded machine, with two rungs of up to 180 lines and o
 | The standby is killed | | 0 | 0.37 |
 
 The last row shows that those stills are the usual wait for a generation: what the app had in hand covered the takeover. One run by SRT with rungs of 720 and 360 lines lost none either, and both rungs of the standby's folder exported whole.
+Nor was any lost, in one run each, when both origins were killed in turn, or each was paused four times for 0.3 s. Those stills were 0.69 and 0.75 s.
 
 No picture came twice or spoilt in any run.
 
@@ -40,3 +41,6 @@ No picture came twice or spoilt in any run.
 
 A file has no marks. Nor do marks agree if one origin has RTMP and the other MPEG-TS. Both skip to a keyframe, as before.
 Where the first part has to be a keyframe, a viewer that changes rung at just that one could get a few pictures twice, or miss them. That is by reasoning, and was not tried.
+
+A viewer that is past the start of a new term cannot follow it before a keyframe. With the origins parted for 5 s, one lost 17 pictures in each of three runs, when the first origin, which had given way, began a new epoch 3 s later. None came twice.
+A lone origin that restarts under a ladder does not use this, and goes on at a keyframe.

@@ -56,12 +56,13 @@ def run(name, fault, fault_at, lag=0, offset=0):
     return lost + played.backward + played.spoilt + (still > 1.5) + (step > 0.25)
 
 
-faults = together(
-    (run, "killed", kill, 12.3),
-    (run, "paused", stop_for_3_s, 12.65),
-    (run, "cut-off", cut_off, 12.5),
-    (run, "standby-killed", kill_standby, 12.3),
-    (run, "later", kill, 12.9, 2),
-    (run, "other-timestamps", kill, 13.1, 0, 100),
-)
-sandbox.verdict(any(faults), f"pictures that were lost, repeated or spoilt, and other faults: {faults}")
+if __name__ == "__main__":
+    faults = together(
+        (run, "killed", kill, 12.3),
+        (run, "paused", stop_for_3_s, 12.65),
+        (run, "cut-off", cut_off, 12.5),
+        (run, "standby-killed", kill_standby, 12.3),
+        (run, "later", kill, 12.9, 2),
+        (run, "other-timestamps", kill, 13.1, 0, 100),
+    )
+    sandbox.verdict(any(faults), f"pictures lost, repeated or spoilt, and other faults: {faults}")
