@@ -23,7 +23,7 @@ fn an_initiator_that_follows_the_document_is_understood() {
     let answer = world.intercept();
     assert_eq!(answer[..9], *b"\x08my token");
     noise.read_message(&answer[9..], &mut text).unwrap();
-    assert_eq!(text, [3, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 1, 0, 9]);
+    assert_eq!(text, [3, 3, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 1, 0, 9]);
 
     let (up, down) = noise.dangerously_get_raw_split();
     let seal = |key: [u8; 32], header: [u8; 6], mut body: [u8; 2]| {
