@@ -136,8 +136,8 @@ for tag, trial in trials.items():
     lost = len(trial.owed - set(first))
     statuses += [run("verify", it.name).returncode for it in trial.origins]
     exports = [frames_in(run("export", it.name).stdout) for it in trial.origins]
-    print(f"{tag}: {len(first)} records, {unshared} in only one folder, {twice} twice, {lost} lost; statuses {statuses}")
-    print(f"  frames exported: {[runs(it) for it in exports]}")
+    print(f"{tag}: {len(first)} records, {unshared} in only one folder, {twice} twice, {lost} lost")
+    print(f"  statuses {statuses}; frames exported: {[runs(it) for it in exports]}")
     if unshared or twice or lost or any(statuses) or any(it != list(range(SECONDS * FPS)) for it in exports):
         wrong.append(tag)
 if "none" in wrong:
