@@ -41,6 +41,6 @@ pub use recorder::{Progress, Recorder};
 pub use seal::Seal;
 pub use server::{
     Change, ClockFile, DeclaredRate, Event, PartnerSnapshot, PartnerWatch, Pipeline,
-    PipelineSnapshot, Server, ServerError, SharedBudget, Snapshot,
+    PipelineSnapshot, Server, ServerError, ShareFile, SharedBudget, Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

@@ -197,6 +197,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (key, is_new) = obtain_key(args, &folder)?;
     let stream = key.stream();
     let mut log = open_log(args, folder, &key)?;
+    if is_new {
+        // Without it, the origin only waits to hear its partner.
+        _ = swarmcast_server::ShareFile::begin(&args.data);
+    }
     let cap_file = cap_file::CapFile::start(&args.data, args.cap);
     let mut socket = listen(args)?;
     let name = own_name(args, socket.local_addr()?);
@@ -355,6 +359,7 @@ pub fn assemble(
     let disk = DiskWatch::start(folder.clone(), args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin);
+    let share_file = swarmcast_server::ShareFile::open(&folder, &mut origin);
     origin.set_server_key(&server_key);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {
@@ -368,6 +373,7 @@ pub fn assemble(
         Pipeline::new(ingest, recorder, disk, objects, bitrates),
         partner_watch,
         clock_file,
+        share_file,
     ))
 }
 

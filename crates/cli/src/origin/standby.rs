@@ -59,17 +59,27 @@ pub fn why(cause: Option<TakeoverCause>) -> &'static str {
 }
 
 pub fn read(snapshot: &Snapshot, reading: &mut Reading) {
-    let Some(PartnerSnapshot { ref name, is_heard, .. }) = snapshot.partner else { return };
+    let Some(PartnerSnapshot { ref name, is_heard, kept_of_edge, .. }) = snapshot.partner else {
+        return;
+    };
     let flag = |name, help, is_set: bool| Figure::new(name, help, f64::from(u8::from(is_set)));
     reading.figures.extend([
         flag("origin_active", "1 if this is the origin that broadcasts", snapshot.is_active),
         flag("partner_heard", "1 if the other origin's heartbeats arrive", is_heard),
     ]);
+    let of_edge = match kept_of_edge.as_kbps() {
+        0 => String::new(),
+        _ => format!(
+            " Meanwhile {} of the edge's budget is left to it, which newcomers here cannot have. \
+             If it is down, raise edge-budget on air by twice that.",
+            crate::quantity::megabits(kept_of_edge)
+        ),
+    };
     reading.warnings.extend((!is_heard).then(|| Warning {
         code: "no_partner",
         text: format!(
             "The other origin, {name}, is not heard. Check that it runs, with the same key, and \
-             that UDP passes both ways."
+             that UDP passes both ways.{of_edge}"
         ),
     }));
 }

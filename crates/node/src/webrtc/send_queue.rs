@@ -113,6 +113,7 @@ mod tests {
             awaits_input: true,
             sizes: None,
             places_on_edge: 0,
+            others_on_edge: 0,
             clock: None,
         });
         queue.send(now, to, &[5; 1_200]);

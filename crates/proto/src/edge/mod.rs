@@ -4,41 +4,45 @@
 //! of it. A viewer gets a lease on part of the budget from the origin, and then has its driver make
 //! each [`Fetch`]. What comes back is checked like anything else. See `docs/broadcaster/edge.md`.
 
+mod account;
+mod admission;
 mod budget;
+mod commitments;
 pub mod head_start;
 pub(crate) mod lease_length;
 mod leases;
 mod leases_out;
 pub(crate) mod object;
-mod parting;
 mod places;
 mod published;
 mod request_limit;
 mod server;
-mod share;
 mod starvation;
 mod store;
 pub(crate) mod successor;
 pub(crate) mod tail;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod usage;
 
 use std::ops::Range;
 
+pub(crate) use self::account::Account;
+pub(crate) use self::admission::{ADMISSION_LIFE, Admission, EdgeTotal, LeaseUse};
+pub(crate) use self::budget::{Budget, Standing};
 pub(crate) use self::lease_length::longest_under;
 pub use self::leases::EdgeStats;
 pub(crate) use self::leases_out::LeasesOut;
 pub use self::object::{ObjectName, max_object_len, span_for};
-pub(crate) use self::parting::{Carried, Moves, Parting};
 pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
 pub use self::request_limit::requests_per_second;
 pub(crate) use self::server::EdgeServer;
 pub(crate) use self::server::for_players::LiveRendition;
-pub(crate) use self::share::{EdgeShare, LeaseUse};
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 pub(crate) use self::store::{ObjectMaker, withhold_next_key};
+pub(crate) use self::ties::Side;
 pub use self::usage::Usage;
 pub(crate) use crate::place_keys::{CurrentPlaceKeys, PlaceKeys};
 use crate::tuning::GENERATION_TIME;

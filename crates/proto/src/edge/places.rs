@@ -3,7 +3,7 @@
 //! The viewer keeps the proof of its own place, so that it outlives the origin that gave it. Both
 //! origins of a pair have the same key, and so each can check what the other issued.
 
-use super::parting::{Side, Tie};
+use super::ties::{Side, Tie};
 use crate::place_keys::PlaceKeys;
 use crate::wire::{Message, Place};
 use crate::{Epoch, Instant, TimeDelta};
@@ -91,15 +91,6 @@ impl Places {
         let step = u64::from(GRANTORS);
         self.last_seniority = (self.last_seniority / step + 1) * step + u64::from(self.grantor);
         self.last_seniority
-    }
-
-    /// The origin that makes the present run.
-    pub fn side(&self) -> Side {
-        if self.run.is_some_and(|(run, _)| run.is_standby()) {
-            Side::Standby
-        } else {
-            Side::Primary
-        }
     }
 
     /// `place`, as issued by the present run. Only its tag says which side it is `tied_to`.

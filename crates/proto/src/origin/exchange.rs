@@ -1,7 +1,7 @@
 //! The values that an origin's parts give each other. Those that concern a frontend also go to and
 //! from separate trackers.
 
-use crate::edge::EdgeStats;
+use crate::edge::{EdgeStats, EdgeTotal};
 use crate::slot_holder::SlotHolder;
 use crate::tracker::{OriginOffer, Reliance};
 use crate::wire::{Cutoff, SwarmLoad};
@@ -25,16 +25,16 @@ pub(super) struct StreamStatus {
 /// From the stream to the frontend: two origins share one edge's budget.
 pub(super) struct PartnerStatus {
     pub is_heard: bool,
-    /// It hears us as well. Otherwise it is keeping to its own share of the budget, and so must we.
+    /// It hears us as well. Otherwise it is leaving us a part of the budget, and we must do the same.
     pub is_in_touch: bool,
-    /// What it last gave as its [`LeaseStatus::places_on_edge`], if it has ever been heard.
-    pub places_on_edge: Option<Rate>,
+    /// What it last gave as its [`LeaseStatus::on_edge`], if it has ever been heard.
+    pub on_edge: Option<EdgeTotal>,
 }
 
 /// From the frontend to the stream, for its heartbeats.
 pub(super) struct LeaseStatus {
-    /// The peak rates of all places on the edge.
-    pub places_on_edge: Rate,
+    /// All servers' leases if this origin is broadcasting, and otherwise its own frontend's.
+    pub on_edge: EdgeTotal,
     /// Somebody holds a lease, there or on the origin's own port.
     pub has_viewers: bool,
 }

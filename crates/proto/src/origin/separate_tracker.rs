@@ -168,9 +168,10 @@ impl SeparateTracker {
         self.frontend.stats()
     }
 
-    /// Its share of the edge's budget.
-    pub fn edge_share(&self, now: Instant) -> Rate {
-        self.orders(now).map_or(Rate::ZERO, |it| it.edge.for_anyone)
+    /// How much more of the edge's budget it may grant just now.
+    pub fn edge_headroom(&self, now: Instant) -> Rate {
+        let ceiling = self.orders(now).map_or(Rate::ZERO, |it| it.edge.ceiling);
+        ceiling.less(self.frontend.lease_use(now).taken)
     }
 
     fn orders(&self, now: Instant) -> Option<&Orders> {
@@ -242,13 +243,12 @@ impl SeparateTracker {
 
         let renditions =
             self.run.offers.iter().flatten().map(|(it, _)| it.id + 1).max().unwrap_or(0);
-        // Either origin's share may be the one in force by the next tick.
-        let shares = self.origins.iter().filter_map(|it| it.fresh_orders(now));
+        // Either origin's ceiling may be the one in force by the next tick.
+        let orders = self.origins.iter().filter_map(|it| it.fresh_orders(now));
         let report = Report {
             stamp: now.as_micros(),
             hears_both_origins: self.origins.iter().all(|it| it.is_heard(now)),
-            edge_share: shares.clone().map(|it| it.edge.for_anyone).max().unwrap_or_default(),
-            edge_ceiling: shares.filter_map(|it| it.edge.ceiling).max().unwrap_or_default(),
+            edge_ceiling: orders.map(|it| it.edge.ceiling).max().unwrap_or_default(),
             leases: self.frontend.lease_use(now),
             has_viewers_outside_swarms: self.frontend.has_viewers_outside_swarms(now, renditions),
             needs_small_mtu: self.needs_small_mtu,
@@ -300,14 +300,14 @@ impl SeparateTracker {
         } else {
             self.frontend.on_origin_away(now);
         }
-        self.frontend.set_edge_share(now, Some(edge));
+        self.frontend.set_admission(now, edge);
         let share = FrontendShare { joins: self.cap, promised: Rate::ZERO, ..own_port };
         self.frontend.set_share(now, share, net);
     }
 
     /// Counts the origin's latest offers, and tells it whom to seed and how each swarm stands.
     fn plan_seeding(&mut self, now: Instant, renditions: u8) {
-        let swarms = self.frontend.audience(now, renditions).swarms;
+        let swarms = self.frontend.audience(renditions).swarms;
         for (rendition, offer) in self.run.offers.into_iter().flatten() {
             let children = self.run.children.of_rendition(now, rendition.id);
             let plan = self.frontend.plan(now, SeedOffer { rendition, offer, children });

@@ -9,7 +9,8 @@ use swarmcast_proto::*;
 
 use crate::rig::*;
 use crate::trackers::{
-    EDGE_BUDGET, TRACKER_CAP, full_edge, good_key, name_trackers, playing, secs,
+    EDGE_BUDGET, TRACKER_CAP, closed_port, full_edge, good_key, join_the_edge, name_trackers,
+    place_price, playing, secs,
 };
 
 /// Which datagrams are lost between the first origin's side and the standby's.
@@ -35,8 +36,7 @@ fn part(swarm: &mut Swarm, origins_side: &BTreeSet<SocketAddr>, cut: Cut) {
 
 /// Runs for this `span`. Returns the most of the budget that was played in any ten seconds, at a place's price.
 fn peak_use(swarm: &mut Swarm, span: TimeDelta) -> f64 {
-    // A lease refills 3% faster than the stream, holds 1.2 s of it, and HTTP adds 12%.
-    let place = swarm.newest().manifest().bitrate.scaled(1.15 * 1.12);
+    let place = place_price(swarm);
     let mut viewers = Vec::new();
     for _ in 0..span.as_millis() / 500 {
         swarm.run(TimeDelta::millis(500));
@@ -46,13 +46,15 @@ fn peak_use(swarm: &mut Swarm, span: TimeDelta) -> f64 {
     place.scaled(most as f64 / 20.0).ratio(EDGE_BUDGET)
 }
 
-fn restart(swarm: &mut Swarm, server: SocketAddr) {
+/// An origin finds this `share` of the edge on its disk.
+fn restart(swarm: &mut Swarm, server: SocketAddr, share: f64) {
     if swarm.trackers.contains(&server) {
         return swarm.run_tracker(server, TRACKER_CAP, good_key());
     }
     let last = swarm.newest().id().epoch;
     swarm.start_origin(server, Some(last), WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000);
     swarm.origin_at(server).0.role.set_edge_budget(Some(EDGE_BUDGET));
+    swarm.origin_at(server).0.role.set_saved_edge_share(share);
     name_trackers(swarm, server);
 }
 
@@ -75,16 +77,22 @@ fn peak_use_when_parted(seed: u64, restarts_origin: bool) -> f64 {
         let mut servers = swarm.trackers.clone();
         servers.extend([ORIGIN, STANDBY].into_iter().filter(|_| restarts_origin));
         if step == 1 && !servers.is_empty() {
-            restart(&mut swarm, servers[rng.random_range(0..servers.len())]);
+            let server = servers[rng.random_range(0..servers.len())];
+            let is_origin = !swarm.trackers.contains(&server);
+            let share =
+                if is_origin { swarm.origin_at(server).0.role.certain_edge_share() } else { 0.0 };
+            restart(&mut swarm, server, share);
         }
     }
     swarm.meddler = None;
-    peak.max(peak_use(&mut swarm, secs(20)))
+    peak = peak.max(peak_use(&mut swarm, secs(20)));
+    assert!(swarm.edge_peak(Instant::ZERO) <= EDGE_BUDGET, "seed {seed}");
+    peak
 }
 
 #[test]
 fn parted_servers_keep_to_the_edges_budget_wherever_viewers_and_trackers_go() {
-    // Each of the later seeds has overspent for want of one of the rules in `edge/parting.rs`.
+    // Each of the later seeds has overspent for want of one of the rules in `edge/budget.rs` and `edge/ties.rs`.
     for seed in (0..9).chain([13, 19, 20, 21, 26, 34, 43, 55]) {
         let peak = peak_use_when_parted(seed, false);
         assert!((0.6..=1.0).contains(&peak), "seed {seed}: {peak}");
@@ -93,18 +101,35 @@ fn parted_servers_keep_to_the_edges_budget_wherever_viewers_and_trackers_go() {
 
 /// The standby has taken over with every place, and the first origin comes back among the queue.
 #[test]
-fn an_origin_that_restarts_while_parted_lets_nobody_new_in_until_it_hears_the_other() {
-    let mut swarm = full_edge(0, true);
-    let (holders, since) = (playing(&swarm), swarm.now);
-    let queue = swarm.audience.iter().copied().filter(|it| !holders.contains(it));
-    let side = BTreeSet::from_iter(queue.chain([ORIGIN]));
-    part(&mut swarm, &side, Cut::BothWays);
-    swarm.hosts.remove(&ORIGIN);
-    swarm.run(secs(15));
-    restart(&mut swarm, ORIGIN);
-    swarm.run(secs(60));
-    assert_eq!(playing(&swarm), holders);
-    assert!(swarm.edge_peak(since) <= EDGE_BUDGET);
+fn an_origin_that_restarts_while_parted_takes_no_room_that_the_other_has() {
+    for keeps_disk in [true, false] {
+        let mut swarm = full_edge(0, true);
+        let (holders, since) = (playing(&swarm), swarm.now);
+        let queue = swarm.audience.iter().copied().filter(|it| !holders.contains(it));
+        let side = BTreeSet::from_iter(queue.chain([ORIGIN]));
+        part(&mut swarm, &side, Cut::BothWays);
+        let share = if keeps_disk { swarm.origin().0.role.certain_edge_share() } else { 0.0 };
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(secs(15));
+        restart(&mut swarm, ORIGIN, share);
+        swarm.run(secs(60));
+        assert_eq!(playing(&swarm), holders);
+        assert!(swarm.edge_peak(since) <= EDGE_BUDGET);
+    }
+}
+
+#[test]
+fn an_origin_whose_standby_died_before_the_match_has_half_of_the_edge_however_often_it_restarts() {
+    let mut swarm = closed_port(0, true);
+    swarm.hosts.remove(&STANDBY);
+    for _ in 0..3 {
+        let share = swarm.origin().0.role.certain_edge_share();
+        restart(&mut swarm, ORIGIN, share);
+        (0..6).for_each(|_| join_the_edge(&mut swarm));
+        swarm.run(secs(30));
+        let used = place_price(&swarm).scaled(playing(&swarm).len() as f64).ratio(EDGE_BUDGET);
+        assert!((0.3..=0.5).contains(&used), "{used}");
+    }
 }
 
 #[test]

@@ -293,10 +293,15 @@ pub fn playing(swarm: &Swarm) -> Vec<SocketAddr> {
     swarm.audience.iter().copied().filter(|&it| swarm.is_playing(it)).collect()
 }
 
+/// A lease refills 3% faster than the stream, holds 1.2 s of it, and HTTP adds 12%.
+pub fn place_price(swarm: &Swarm) -> Rate {
+    swarm.newest().manifest().bitrate.scaled(1.15 * 1.12)
+}
+
 pub const EDGE_BUDGET: Rate = Rate::kbps(12_000);
 
-/// Twenty viewers who use no peers, of whom the edge has room for some. The origin's own port serves nobody.
-pub fn full_edge(trackers: usize, has_standby: bool) -> Swarm {
+/// Servers with an edge, whose origins' own ports serve nobody.
+pub fn closed_port(trackers: usize, has_standby: bool) -> Swarm {
     let mut params = Params::DEFAULT;
     params.ledger.least_join_share = 1.0;
     let mut swarm = servers(trackers, |it| {
@@ -307,6 +312,12 @@ pub fn full_edge(trackers: usize, has_standby: bool) -> Swarm {
         swarm.origin_at(origin).0.role.set_edge_budget(Some(EDGE_BUDGET));
     }
     swarm.run(secs(12));
+    swarm
+}
+
+/// The same with twenty viewers who use no peers, of whom the edge has room for some.
+pub fn full_edge(trackers: usize, has_standby: bool) -> Swarm {
+    let mut swarm = closed_port(trackers, has_standby);
     for _ in 0..20 {
         join_the_edge(&mut swarm);
         swarm.run(TimeDelta::millis(200));
@@ -390,27 +401,12 @@ fn a_dead_trackers_leases_are_kept_from_other_streams_until_they_have_run_out() 
 }
 
 #[test]
-fn an_origin_that_restarts_while_a_tracker_is_cut_off_does_not_grant_its_leases_again() {
-    let mut swarm = full_edge(2, false);
-    let [full, spare] = swarm.trackers[..] else { unreachable!() };
-    let viewers = swarm.audience.clone();
-    cut(&mut swarm, move |from, to| {
-        (from, to) == (full, ORIGIN) || (viewers.contains(&from) && to != full)
-    });
-    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 30);
-    swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
-    let share = |swarm: &Swarm| tracker(swarm, spare).edge_share(swarm.now).ratio(EDGE_BUDGET);
-    swarm.run_with(secs(20), |it| assert!(share(it) < 0.25, "{}", share(it)));
-    swarm.run(secs(20));
-    assert!(share(&swarm) >= 0.45);
-}
-
-#[test]
-fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
-    // Each of the later seeds needs one of the rules in `edge_pool.rs`.
+fn ceilings_and_viewers_stay_within_the_edges_budget_through_crashes_and_partitions() {
+    // Each of the later seeds has once overspent.
     for seed in (0..6).chain([29, 31, 85, 109, 115, 401]) {
         let (mut swarm, mut rng) = (full_edge(3, seed % 2 == 1), ChaCha8Rng::seed_from_u64(seed));
         let most = EDGE_BUDGET.ratio(swarm.newest().manifest().bitrate) as usize;
+        let place = place_price(&swarm);
         for _ in 0..8 {
             let victim = swarm.trackers[rng.random_range(0..3)];
             match rng.random_range(0..7) {
@@ -433,12 +429,14 @@ fn shares_and_viewers_stay_within_the_edges_budget_through_crashes_and_partition
                 _ => swarm.meddler = None,
             }
             swarm.run_with(TimeDelta::millis(rng.random_range(300..15_000)), |swarm| {
-                let shares =
-                    swarm.trackers.iter().map(|&it| tracker(swarm, it).edge_share(swarm.now));
-                assert!(shares.sum::<Rate>() <= EDGE_BUDGET, "seed {seed} at {:?}", swarm.now);
+                let trackers = swarm.trackers.iter().map(|&it| tracker(swarm, it));
+                let headroom: Rate = trackers.map(|it| it.edge_headroom(swarm.now)).sum();
+                let played = place.scaled(playing(swarm).len() as f64);
+                assert!(headroom + played <= EDGE_BUDGET, "seed {seed} at {:?}", swarm.now);
             });
             assert!(playing(&swarm).len() <= most, "seed {seed}");
         }
+        assert!(swarm.edge_peak(Instant::ZERO) <= EDGE_BUDGET, "seed {seed}");
     }
 }
 

@@ -10,6 +10,7 @@ mod clock_file;
 mod partner;
 mod pipeline;
 mod rewind_share;
+mod share_file;
 mod shared_budget;
 mod snapshot;
 
@@ -26,6 +27,7 @@ pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
 use self::rewind_share::RewindShare;
+pub use self::share_file::ShareFile;
 pub use self::shared_budget::SharedBudget;
 use self::shared_budget::{Member, Promises};
 pub use self::snapshot::{DeclaredRate, PartnerSnapshot, PipelineSnapshot, Snapshot};
@@ -68,6 +70,7 @@ pub struct Server {
     pipeline: Pipeline,
     partner: Option<PartnerWatch>,
     clock_file: ClockFile,
+    share_file: ShareFile,
     calendar: clock::Calendar,
     next_sharing: Instant,
     awaiting_leases: usize,
@@ -88,6 +91,7 @@ impl Server {
         mut pipeline: Pipeline,
         partner: Option<PartnerWatch>,
         clock_file: ClockFile,
+        share_file: ShareFile,
     ) -> Self {
         pipeline.start_hls(&mut driver);
         Self {
@@ -96,6 +100,7 @@ impl Server {
             pipeline,
             partner,
             clock_file,
+            share_file,
             calendar: clock::Calendar::default(),
             next_sharing: Instant::LONG_AGO,
             awaiting_leases: 0,
@@ -203,6 +208,9 @@ impl Server {
         }
         self.pipeline.serve_objects(self.driver.role_mut());
         self.clock_file.update(self.driver.role());
+        if self.partner.is_some() {
+            self.share_file.update(self.driver.role());
+        }
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())
     }
@@ -288,6 +296,7 @@ impl Server {
             name: it.name().into(),
             has_input: origin.partner_has_input(clock::now()),
             is_heard: origin.hears_partner(clock::now()),
+            kept_of_edge: origin.edge_kept_for_partner().unwrap_or_default(),
         });
         Snapshot {
             pipeline: self.pipeline.snapshot(self.driver.role()),

@@ -18,8 +18,6 @@ const WINDOW: TimeDelta = TimeDelta::secs(2);
 const TAKEOVER_COPIES: f64 = 6.0;
 /// A new lease on the server's own port needs about this many copies of the cap, with its burst.
 const LEASE_COPIES: f64 = 3.0;
-/// After a takeover, the other origin's viewers have this long to show their places on the edge.
-const RETURNING_TIME: TimeDelta = TimeDelta::secs(15);
 
 /// What the gateway's threads must honour for a stream.
 #[derive(Default)]
@@ -115,7 +113,6 @@ impl SharedBudget {
             share_of_common: 0.0,
             input_rate: Rate::ZERO,
             left_of_edge: None,
-            inherited: (Rate::ZERO, Instant::LONG_AGO),
         }
     }
 }
@@ -133,8 +130,6 @@ pub(super) struct Member {
     pub input_rate: Rate,
     /// What old video leaves of the edge's budget, for all the streams together.
     pub left_of_edge: Option<Rate>,
-    /// What it kept of the edge's budget while it stood by, and until when it still does.
-    inherited: (Rate, Instant),
 }
 
 impl Member {
@@ -183,9 +178,6 @@ impl Member {
         }
         if !origin.is_active() {
             on_cap.needed = on_cap.needed.max(self.input_rate.scaled(TAKEOVER_COPIES));
-            self.inherited = (on_edge.in_use, now + RETURNING_TIME);
-        } else if now < self.inherited.1 {
-            on_edge.in_use = on_edge.in_use.max(self.inherited.0);
         }
 
         let state = &mut *self.budget.0.lock();

@@ -55,6 +55,8 @@ pub struct PartnerSnapshot {
     pub name: String,
     /// Its heartbeats are arriving.
     pub is_heard: bool,
+    /// While the two do not hear each other: how much of the edge's budget is left to it.
+    pub kept_of_edge: Rate,
     /// They say that it has a feed.
     pub has_input: bool,
 }

@@ -273,6 +273,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                         sizes: mac,
                     }),
                     places_on_edge: stamp >> 30,
+                    others_on_edge: stamp >> 31,
                     file: (echo & 256 > 0).then_some(FileReport { len: echo, began: stamp }),
                     clock: (echo & 128 > 0).then_some(ClockReport {
                         time: TimeDelta::micros((stamp >> 16) as i64),

@@ -23,7 +23,7 @@ impl EdgeServer {
         }))
     }
 
-    /// A player has found no room on the edge, so our share of that should grow.
+    /// A player has found no room on the edge, so this server should have its turn at any that falls free.
     pub fn note_refusal(&mut self, now: Instant) {
         self.refusing_until = self.refusing_until.max(now + REFUSAL_MEMORY);
     }
@@ -58,7 +58,7 @@ impl EdgeServer {
 
     /// Whether separate trackers share the budget.
     pub fn is_one_of_several(&self) -> bool {
-        self.share.is_some()
+        self.admission().is_shared
     }
 
     /// The place that a player would show, if it was let in before a restart or a takeover, or by a tracker
@@ -71,7 +71,7 @@ impl EdgeServer {
             // Its last renewal may have been a whole lease before this run began.
             (0, self.places.date(self.places.run_began() - self.params.max_lease))
         } else {
-            self.share.filter(|it| it.has_lost_places && server == Server::Edge)?;
+            self.admission().lost_for.filter(|_| server == Server::Edge)?;
             (self.places.anothers_mark(), self.places.date(now))
         };
         let (seniority, all_places) = (self.places.next_seniority(), Rate::ZERO);

@@ -1,9 +1,10 @@
+mod budget;
 mod places;
 
 use proptest::prelude::*;
 use rand::Rng;
 
-use super::budget::WINDOW;
+use super::commitments::WINDOW;
 use super::leases::{Application, Headroom, Leases};
 use super::object::{OBJECTS_PER_KEY, records};
 use super::store::Objects;
@@ -148,6 +149,8 @@ fn application(viewer: u16, purpose: Purpose) -> Application {
         is_recalled: false,
         has_lower: None,
         renewal_slack: 1.0,
+        whole: Rate::ZERO,
+        brings_room: false,
         least: if purpose == Purpose::NoPath { BITRATE.scaled(0.75) } else { Rate::ZERO },
         token: 0,
         seniority: None,

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use crate::edge::object::record_cost;
-use crate::edge::{EdgeServer, EdgeShare, ObjectMaker, Price, Purpose, Server, Usage};
+use crate::edge::{
+    Account, Admission, Budget, EdgeServer, EdgeTotal, ObjectMaker, Price, Purpose, Server, Side,
+    Standing, Usage,
+};
 use crate::fixtures::*;
 use crate::params::EdgeParams;
 use crate::wire::{EdgeDecision, EdgeRequest, Place};
@@ -37,6 +40,8 @@ struct Rig {
     excess: f64,
     /// What each viewer has been given.
     places: BTreeMap<u16, Place>,
+    /// If it is one of a pair: its origin's budget, its own account there, and how that origin stands.
+    pair: Option<(Budget, Account, Standing)>,
 }
 
 /// The viewers in `OFFICE` share one address.
@@ -60,8 +65,19 @@ impl Rig {
         let server = server(now, budget);
         let (epoch, raises, excess) = (EPOCH, Rate::ZERO, 0.0);
         let objects = ObjectMaker::new(&key(), MAX_DELAY);
-        let mut rig =
-            Self { now, server, objects, epoch, seq: 0, rates, own_room, raises, excess, places };
+        let mut rig = Self {
+            now,
+            server,
+            objects,
+            epoch,
+            seq: 0,
+            rates,
+            own_room,
+            raises,
+            excess,
+            places,
+            pair: None,
+        };
         rig.run(1, []);
         rig
     }
@@ -120,6 +136,7 @@ impl Rig {
                 }
             }
             self.seq += if self.rates.is_empty() { 0 } else { 10 };
+            self.divide();
             let spare = self.own_room.less(self.server.own_leased());
             self.server.tick(self.now, spare, spare + self.raises);
             while let Some((_, notice)) = self.server.poll_notice() {
@@ -147,11 +164,37 @@ impl Rig {
         self.send(viewer, rendition, self.request(viewer, Some(Purpose::NoPath)))
     }
 
+    fn divide(&mut self) {
+        let Some((budget, account, standing)) = &mut self.pair else { return };
+        let whole = self.server.budget.unwrap_or_default();
+        let unix_s = self.server.date(self.now);
+        account.on_report(self.now, 0, Rate::ZERO, self.server.lease_use(self.now));
+        budget.divide(
+            self.now,
+            Standing { whole, part: whole, unix_s, ..*standing },
+            &mut [account],
+        );
+        self.server.set_admission(self.now, account.admission);
+    }
+
+    /// It is one of a pair, and has heard this of its `partners` leases, if anything.
+    fn pair_up(&mut self, partners: Option<EdgeTotal>) {
+        let side = if self.epoch == EPOCH { Side::Primary } else { Side::Standby };
+        let mut account = Account::default();
+        (account.is_heard, account.is_following, account.weight) = (true, true, 1.0);
+        let (is_active, is_parted) = (side == Side::Primary, partners.is_none());
+        let (whole, part) = Default::default();
+        let standing = Standing { whole, part, unix_s: 0, is_active, is_parted, partners };
+        self.pair = Some((Budget::new(&EdgeParams::DEFAULT, side, self.now), account, standing));
+        self.divide();
+    }
+
     /// It has been in touch with the other origin, whose places came to `theirs`, and now loses it.
     fn part(&mut self, theirs: Rate) {
-        for is_heard in [true, false] {
-            self.server.follow_partner(self.now, is_heard, theirs);
-        }
+        self.pair_up(Some(EdgeTotal { places: theirs, others: Rate::ZERO }));
+        let (_, _, standing) = self.pair.as_mut().unwrap();
+        (standing.is_active, standing.is_parted) = (true, true);
+        self.divide();
     }
 
     fn restart(&mut self) {
@@ -298,7 +341,7 @@ fn when_the_stream_outgrows_the_leases_the_newest_go_and_the_rest_are_whole() {
 #[test]
 fn an_edge_is_a_source_only_while_its_viewers_say_that_it_works() {
     let mut rig = Rig::full(Some(BUDGET));
-    assert_eq!(rig.server.copies_at_edge(rig.now), 0.0);
+    assert_eq!(rig.server.copies_at_edge(rig.now, Rate::ZERO), 0.0);
     rig.send(0, 0, EdgeRequest { is_served: true, ..rig.request(0, Some(Purpose::NoPath)) });
     rig.run(8, [1..5, 5..9]);
     assert!(rig.server.fill_rate(rig.now) > BITRATE);
@@ -362,7 +405,7 @@ fn an_origin_whose_partner_is_dead_uses_the_whole_of_its_edge() {
 #[test]
 fn an_origin_that_has_never_heard_its_partner_has_half_of_any_rise_in_the_budget() {
     let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
-    rig.server.follow_partner(rig.now, false, Rate::ZERO);
+    rig.pair_up(None);
     assert!(rig.run(10, [INSIDE]).is_empty());
     rig.server.budget = Some(BUDGET.scaled(3.0));
     assert!(rig.run(10, [INSIDE, QUEUE]).into_iter().eq(INSIDE));
@@ -642,9 +685,8 @@ fn a_lost_trackers_viewer_is_billed_for_the_time_since_that_was_heard() {
     rig.server.set_place_keys((&key()).into(), 1);
     rig.run(4, []);
     let lost_for = Some(TimeDelta::secs(2));
-    let share =
-        EdgeShare { for_anyone: BUDGET, for_places: BUDGET, lost_for, ..EdgeShare::default() };
-    rig.server.set_share(rig.now, Some(EdgeShare { has_lost_places: true, ..share }));
+    rig.server
+        .set_admission(rig.now, Admission { lost_for, is_shared: true, ..Admission::alone() });
     assert!(rig.send(0, 0, rig.request(0, Some(Purpose::NoPath))));
     let bytes = 20 * record_cost(generation(EPOCH, 1, 100).manifest()) as u64;
     let billed = rig.server.stats(Server::Edge).usage;

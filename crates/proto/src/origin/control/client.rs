@@ -10,11 +10,10 @@ use super::greeting::{
     CONTROL_VERSION, Hello, TrackerRefusal, Welcome, body_of, needs_key_bytes, signed_bytes,
 };
 use super::key::TrackerKey;
-use super::message::{
-    Orders, Outgoing, Report, SHARE_LIFE, SILENCE, Terms, ToOrigin, ToTracker, parse,
-};
+use super::message::{Orders, Outgoing, Report, SILENCE, Terms, ToOrigin, ToTracker, parse};
+use crate::edge::ADMISSION_LIFE;
 use crate::wire::{TrackerHello, TrackerMessage};
-use crate::{ConnectionId, Instant, Net, PeerAddress, Rate, StreamKey, TimeDelta};
+use crate::{ConnectionId, Instant, Net, PeerAddress, StreamKey, TimeDelta};
 
 /// How often an origin that is not heard is called.
 const HELLO_INTERVAL: TimeDelta = TimeDelta::millis(200);
@@ -56,8 +55,6 @@ pub(in crate::origin) struct OriginClient {
     /// It has fallen silent there. It is then told nothing, or it would go on counting on us. See journal 3253.
     is_lost: bool,
     terms_version: u32,
-    parted_share: Option<f32>,
-    all_leases: (Rate, TimeDelta),
     /// The version that is arriving, and its parts so far.
     coming_terms: (u32, Vec<Option<Vec<u8>>>),
     next_serial: u64,
@@ -87,8 +84,6 @@ impl OriginClient {
             heard: Instant::LONG_AGO,
             is_lost: false,
             terms_version: 0,
-            parted_share: None,
-            all_leases: Default::default(),
             coming_terms: (0, Vec::new()),
             next_serial: 0,
             early: BTreeMap::new(),
@@ -106,7 +101,7 @@ impl OriginClient {
 
     /// The orders, unless they answer so old a report that the origin may have given our shares away.
     pub fn fresh_orders(&self, now: Instant) -> Option<&Orders> {
-        self.orders.as_ref().filter(|it| now - Instant::from_micros(it.echo) < SHARE_LIFE)
+        self.orders.as_ref().filter(|it| now - Instant::from_micros(it.echo) < ADMISSION_LIFE)
     }
 
     fn key(&self) -> Option<&TrackerKey> {
@@ -217,7 +212,6 @@ impl OriginClient {
                 }
                 ToTracker::Orders(new) => {
                     if self.orders.as_ref().is_none_or(|old| old.serial < new.serial) {
-                        (self.parted_share, self.all_leases) = (new.parted_share, new.all_leases);
                         self.orders = Some(new);
                     }
                 }
@@ -266,8 +260,6 @@ impl OriginClient {
         self.send(&ToOrigin::Report(Report {
             orders: self.orders.as_ref().map_or(0, |it| it.serial),
             terms: self.terms_version,
-            parted_share: self.parted_share,
-            all_leases: self.all_leases,
             missing: (!self.early.is_empty()).then_some(self.next_serial),
             ..report
         }));

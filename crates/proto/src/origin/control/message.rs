@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::greeting::TrackerRefusal;
 use super::key::TrackerKey;
 use crate::auth::KeeperGroup;
-use crate::edge::{CurrentPlaceKeys, EdgeShare, LeaseUse, Published};
+use crate::edge::{Admission, CurrentPlaceKeys, LeaseUse, Published};
 use crate::origin::exchange::{
     FrontendFigures, FrontendSettings, FrontendShare, LeaseAsked, PlayerMove, StreamStatus,
     SwarmReport, TimeBatch,
@@ -24,8 +24,6 @@ use crate::{
 const KIND: u8 = 0xfc;
 /// Either end takes the other for lost after this much silence.
 pub(in crate::origin) const SILENCE: TimeDelta = TimeDelta::millis(1_500);
-/// A share is good for this long from the report that its orders answer, by the tracker's own clock.
-pub(super) const SHARE_LIFE: TimeDelta = TimeDelta::secs(3);
 /// The most bytes of [`Terms`] in one message.
 pub(super) const TERMS_PART: usize = 1_000;
 
@@ -113,13 +111,7 @@ pub(in crate::origin) struct Report {
     pub hears_both_origins: bool,
     /// It grants leases by this origin's orders.
     pub is_following: bool,
-    /// The last [`Orders::parted_share`] from this origin, which may since have restarted.
-    pub parted_share: Option<f32>,
-    /// Likewise, the last [`Orders::all_leases`].
-    pub all_leases: (Rate, TimeDelta),
-    /// The share of the edge's budget that it is using, whichever origin gave it.
-    pub edge_share: Rate,
-    /// Likewise, its [`EdgeShare::ceiling`].
+    /// Its [`Admission::ceiling`], whichever origin gave it.
     pub edge_ceiling: Rate,
     pub leases: LeaseUse,
     /// Somebody is queued, holds a lease or waits for one.
@@ -139,11 +131,7 @@ pub(in crate::origin) struct Orders {
     pub is_standby: bool,
     pub unix_s: u64,
     pub stream: StreamStatus,
-    pub edge: EdgeShare,
-    /// The share of the edge's budget that is this origin's, should it restart and not hear the other.
-    pub parted_share: Option<f32>,
-    /// What all separate trackers' leases take of the edge, and for how much longer they may run.
-    pub all_leases: (Rate, TimeDelta),
+    pub edge: Admission,
     pub own_port: FrontendShare,
     /// After the orders with this serial number, the cap was lowered. It leaves this much for the
     /// tracker's leases on the origin's port.

@@ -25,19 +25,11 @@ fn is_time(time: TimeDelta) -> bool {
 pub(super) fn is_plausible(message: &ToOrigin) -> bool {
     match message {
         ToOrigin::Report(report) => {
-            let LeaseUse { taken, places, on_own_port, fill, spare_copies, moves, .. } =
+            let LeaseUse { taken, places, unplaced, new_place, on_own_port, fill, moves, .. } =
                 report.leases;
-            are_rates(&[report.edge_share, report.all_leases.0, taken, places, on_own_port, fill])
-                && (TimeDelta::ZERO..TimeDelta::secs(600)).contains(&report.leases.longest)
-                && is_time(report.all_leases.1)
-                && are_rates(&[
-                    report.edge_ceiling,
-                    report.leases.new_place,
-                    report.leases.unplaced,
-                ])
+            are_rates(&[report.edge_ceiling, taken, places, unplaced, new_place, on_own_port, fill])
                 && are_rates(&[moves.present, moves.arrived, moves.left])
-                && are_within(MOST, &[spare_copies])
-                && are_within(1.0, &[report.parted_share.unwrap_or(0.0).into()])
+                && (TimeDelta::ZERO..TimeDelta::secs(600)).contains(&report.leases.longest)
         }
         ToOrigin::Swarm(_, swarm) => {
             let it = swarm.audience.reliance;

@@ -5,12 +5,9 @@ use std::net::SocketAddr;
 
 use super::children::ClaimedChildren;
 use super::key::KeyClaims;
-use super::lease_shares::{Liability, Right};
-use super::message::{
-    Outgoing, Report, SHARE_LIFE, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker,
-};
+use super::message::{Outgoing, Report, SILENCE, TERMS_PART, Terms, ToOrigin, ToTracker};
 use super::remote_sample::{KEPT_ROUNDS, RemoteSample};
-use crate::edge::{FETCH_TIMEOUT, LeaseUse, Moves, Server, Usage};
+use crate::edge::{ADMISSION_LIFE, Account, FETCH_TIMEOUT, Server, Usage};
 use crate::origin::exchange::{FrontendFigures, SwarmReport};
 use crate::wire::Delegation;
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Rate, SwarmStats, TimeDelta};
@@ -52,8 +49,6 @@ pub(super) struct Remote {
     pub heard: Instant,
     /// If it is not heard again, its leases may be drawn on until then.
     pub leases_end: Instant,
-    /// The most places that it had while it was lost. Their holders may be moving to others until then.
-    when_lost: (Rate, Instant),
     /// See [`TrackerStatus`]. These are set at each tick.
     pub is_alive: bool,
     pub is_open: bool,
@@ -69,18 +64,10 @@ pub(super) struct Remote {
     figures_since_stats: u8,
     /// Its running total for this origin's bill, as far as that is billed. Its first covers earlier runs.
     billed: Option<Usage>,
-    /// When it was last heard before its latest silence.
-    silent_since: Instant,
     pub sample: RemoteSample,
     pub children: ClaimedChildren,
     pub own_leases: BTreeMap<SocketAddr, (Rate, Instant)>,
-    pub liability: Liability,
-    /// Its word is taken for what it was given and for what nobody else has, but no more. See journal 1361.
-    pub most_believed: Option<Rate>,
-    /// What it says that it is using beyond that.
-    pub doubted: Rate,
-    /// While the origins are parted and it is on our side: its moves, as far as our share has followed them.
-    pub counted: Option<Moves>,
+    pub account: Account,
     /// See [`Orders::lowered_room`](super::message::Orders::lowered_room).
     pub lowered_room: Option<(u32, Rate)>,
     /// The serial number of its latest orders, and when they were sent.
@@ -105,8 +92,7 @@ impl Remote {
             delegation: Delegation { key: [0; 32], expires_s: 0, signature: [0; 64] },
             conn: None,
             heard: now,
-            leases_end: now + SHARE_LIFE,
-            when_lost: (Rate::ZERO, Instant::LONG_AGO),
+            leases_end: now + ADMISSION_LIFE,
             is_alive: false,
             is_open: false,
             others_had: 0.0,
@@ -120,14 +106,10 @@ impl Remote {
             sample: Default::default(),
             children: ClaimedChildren::default(),
             own_leases: BTreeMap::new(),
-            liability: Liability::default(),
-            most_believed: None,
-            doubted: Rate::ZERO,
+            account: Account::default(),
             lowered_room: None,
-            counted: None,
             orders: (0, Instant::LONG_AGO),
             passive_orders: 0,
-            silent_since: Instant::LONG_AGO,
             next_published: 0,
             rewound: Instant::LONG_AGO,
             terms: (0, Vec::new(), Instant::LONG_AGO),
@@ -139,25 +121,8 @@ impl Remote {
         self.conn.is_some() && now - self.heard < SILENCE
     }
 
-    /// Call it at each tick at which the tracker is not heard.
-    pub fn note_silence(&mut self, now: Instant) {
-        let LeaseUse { places, longest, .. } = self.report.leases;
-        self.when_lost = (places.max(self.places_when_lost(now)), now + longest + FETCH_TIMEOUT);
-        self.silent_since = self.heard;
-        self.liability.has_expired = now - self.heard >= SHARE_LIFE;
-    }
-
-    /// The time since its latest silence began, while holders may still be moving because of that.
-    pub fn lost_for(&self, now: Instant) -> Option<TimeDelta> {
-        match self.is_alive {
-            true => (self.places_when_lost(now) > Rate::ZERO).then(|| now - self.silent_since),
-            false => Some(now - self.heard),
-        }
-    }
-
-    pub fn places_when_lost(&self, now: Instant) -> Rate {
-        let (places, until) = self.when_lost;
-        if now < until { places } else { Rate::ZERO }
+    pub fn has_reported(&self) -> bool {
+        self.report.stamp > Instant::LONG_AGO.as_micros()
     }
 
     /// Those in its swarms.
@@ -218,20 +183,14 @@ impl Remote {
         self.billed.as_mut().map_or(bill, |it| (bill + total).less(std::mem::replace(it, total)))
     }
 
-    fn on_report(&mut self, now: Instant, mut report: Report) {
+    fn on_report(&mut self, now: Instant, report: Report) {
         if report.stamp <= self.report.stamp {
             return;
         }
-        let claimed = report.edge_share.max(report.leases.taken).max(report.leases.places);
-        self.doubted = claimed.less(self.most_believed.unwrap_or(claimed));
-        for claim in [&mut report.edge_share, &mut report.leases.taken, &mut report.leases.places] {
-            *claim = self.most_believed.map_or(*claim, |most| most.min(*claim));
-        }
         (self.report, self.heard) = (report, now);
         self.leases_end =
-            self.leases_end.max(now + SHARE_LIFE + report.leases.longest + FETCH_TIMEOUT);
-        let right = Right { share: report.edge_share, ceiling: report.edge_ceiling };
-        self.liability.on_report(report.orders, right, report.leases.taken);
+            self.leases_end.max(now + ADMISSION_LIFE + report.leases.longest + FETCH_TIMEOUT);
+        self.account.on_report(now, report.orders, report.edge_ceiling, report.leases);
         // A lost tracker's leases are still running, so these expire only while it is heard.
         self.own_leases.retain(|_, &mut (_, until)| now < until);
         if let Some(missing) = report.missing.filter(|_| now - self.rewound >= REPEAT) {
@@ -264,7 +223,7 @@ impl Remote {
             is_alive: *is_alive,
             is_open: *is_open,
             viewers: self.stats.iter().map(|it| it.watching).sum(),
-            edge_share: self.liability.get(),
+            edge_share: self.account.liability(),
             key: (*id != 0).then_some((*id, *expires_s)),
         }
     }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::message::Report;
 use super::remote::Remote;
-use crate::edge::{EdgeStats, LeaseUse, Moves, Server};
+use crate::edge::{EdgeStats, LeaseUse, Server};
 use crate::origin::exchange::Audience;
 use crate::{Rate, Sample, SwarmStats};
 
@@ -43,7 +43,6 @@ impl<'a> Sums<'a> {
             }
         }
         for remote in self.alive() {
-            audience.copies_at_edge += remote.report.leases.spare_copies;
             for load in &mut audience.loads {
                 let (demand, supply) = remote.swarms[usize::from(load.rendition)].load;
                 load.demand = load.demand.saturating_add(demand).min(MOST_LANES);
@@ -52,41 +51,20 @@ impl<'a> Sums<'a> {
         }
     }
 
-    /// One cache serves all trackers' viewers, so its fill is counted once. A lost tracker's
-    /// viewers still draw on it.
+    /// Only what their leases ask of the origin's cap. One cache serves all trackers' viewers, so its fill is
+    /// counted once. A lost tracker's viewers still draw on it.
     pub fn leases(self) -> LeaseUse {
-        let fill = self.0.iter().map(|it| it.report.leases.fill).max().unwrap_or_default();
-        let all = self.alive().map(|it| it.report.leases);
-        all.fold(LeaseUse { fill, ..LeaseUse::default() }, |sum, it| LeaseUse {
-            taken: sum.taken + it.taken,
-            places: sum.places + it.places,
-            unplaced: sum.unplaced + it.unplaced,
-            new_place: sum.new_place.max(it.new_place),
-            moves: Moves::default(),
-            longest: sum.longest.max(it.longest),
-            on_own_port: sum.on_own_port + it.on_own_port,
-            fill,
-            spare_copies: sum.spare_copies + it.spare_copies,
-            has_viewers: sum.has_viewers || it.has_viewers,
-            is_refusing: sum.is_refusing || it.is_refusing,
-        })
+        LeaseUse {
+            fill: self.0.iter().map(|it| it.report.leases.fill).max().unwrap_or_default(),
+            on_own_port: self.alive().map(|it| it.report.leases.on_own_port).sum(),
+            has_viewers: self.any(|it| it.leases.has_viewers),
+            ..LeaseUse::default()
+        }
     }
 
-    /// The same, with what lost trackers' leases still take of the edge. No report counts for more
-    /// than the edge's whole `budget`. Viewers count only at trackers that know this origin to be broadcasting.
-    pub fn leases_with_lost(self, budget: Rate) -> LeaseUse {
-        let sum = |part: fn(&LeaseUse) -> Rate| {
-            self.0.iter().map(|it| part(&it.report.leases)).sum::<Rate>().min(budget)
-        };
-        let has_viewers = self
-            .alive()
-            .any(|it| it.report.leases.has_viewers && it.report.orders > it.passive_orders);
-        LeaseUse {
-            taken: sum(|it| it.taken),
-            places: sum(|it| it.places),
-            has_viewers,
-            ..self.leases()
-        }
+    /// Whether anyone holds a lease at a tracker that knows this origin to be broadcasting.
+    pub fn has_viewers(self) -> bool {
+        self.alive().any(|it| it.report.leases.has_viewers && it.report.orders > it.passive_orders)
     }
 
     pub fn own_leases(self) -> impl Iterator<Item = (SocketAddr, Rate)> {

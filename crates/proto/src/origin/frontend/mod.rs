@@ -15,13 +15,11 @@ use self::time_requests::TimeRequests;
 use super::config::{OriginConfig, WhenFull};
 use super::exchange::{
     Audience, FrontendDemand, FrontendFigures, FrontendSettings, FrontendShare, LeaseAsked,
-    LeaseStatus, PartnerStatus, PlayerMove, SeedOffer, SeedPlan, StreamStatus, SwarmAudience,
-    SwarmDemand, TimeBatch,
+    PlayerMove, SeedOffer, SeedPlan, StreamStatus, SwarmAudience, SwarmDemand, TimeBatch,
 };
 use crate::auth::{CredentialIssuer, KeeperGroup, TicketChecker};
 use crate::edge::{
-    EdgeServer, EdgeShare, EdgeStats, LeaseUse, Parting, PlaceKeys, Published, Server,
-    withhold_next_key,
+    Admission, EdgeServer, EdgeStats, LeaseUse, PlaceKeys, Published, Server, withhold_next_key,
 };
 use crate::tracker::ChildNews;
 use crate::wire::{
@@ -144,9 +142,8 @@ impl Frontend {
         self.tracker.set_place_keys(keys);
     }
 
-    /// `None` while there are no separate trackers.
-    pub fn set_edge_share(&mut self, now: Instant, share: Option<EdgeShare>) {
-        self.edge.set_share(now, share);
+    pub fn set_admission(&mut self, now: Instant, admission: Admission) {
+        self.edge.set_admission(now, admission);
     }
 
     /// See [`EdgeServer::claimed_places`].
@@ -200,9 +197,9 @@ impl Frontend {
         self.edge.budget.unwrap_or_default()
     }
 
-    /// This stream's part of the edge's budget, and how that is divided if the other origin cannot be heard.
-    pub fn edge_budget(&self) -> (Rate, Option<Parting>) {
-        (self.edge.own_part().unwrap_or_default(), self.edge.parting())
+    /// This stream's part of that.
+    pub fn edge_part(&self) -> Rate {
+        self.edge.own_part().unwrap_or_default()
     }
 
     /// The holder of a lease on the origin's own port that has just been granted, and the most that it may draw.
@@ -415,20 +412,6 @@ impl Frontend {
         self.tracker.on_new_run(now);
     }
 
-    /// Separate trackers have granted `others`.
-    pub fn follow_partner(
-        &mut self,
-        now: Instant,
-        partner: PartnerStatus,
-        others: LeaseUse,
-    ) -> LeaseStatus {
-        let places_on_edge = self.edge.places_on_edge() + others.places;
-        self.edge.has_met_partner = partner.places_on_edge.is_some();
-        let all = partner.places_on_edge.unwrap_or_default().max(places_on_edge);
-        self.edge.follow_partner(now, partner.is_in_touch, all);
-        LeaseStatus { places_on_edge, has_viewers: self.has_leases() || others.has_viewers }
-    }
-
     /// A separate tracker hears no origin just `now`.
     pub fn on_origin_away(&mut self, now: Instant) {
         self.tracker.on_origin_away(now);
@@ -459,7 +442,7 @@ impl Frontend {
     }
 
     /// What a stream of so many `renditions` must know of its viewers, to seed them.
-    pub fn audience(&self, now: Instant, renditions: u8) -> Audience {
+    pub fn audience(&self, renditions: u8) -> Audience {
         let swarm = |id: u8| SwarmAudience {
             reliance: self.tracker.reliance(id.into(), &self.params.ledger),
             bearable_excess: self.tracker.bearable_excess(id),
@@ -467,13 +450,13 @@ impl Frontend {
         Audience {
             swarms: (0..renditions).map(swarm).collect(),
             loads: self.tracker.swarm_loads(),
-            copies_at_edge: self.copies_at_edge(now),
+            copies_at_edge: 0.0,
         }
     }
 
-    /// See [`Audience::copies_at_edge`].
-    pub fn copies_at_edge(&self, now: Instant) -> f64 {
-        self.edge.copies_at_edge(now)
+    /// See [`Audience::copies_at_edge`]. Separate trackers have granted `others`.
+    pub fn copies_at_edge(&self, now: Instant, others: LeaseUse) -> f64 {
+        self.edge.copies_at_edge(now, others.fill)
     }
 
     /// About what the edges take to fill their caches. Separate trackers have granted `others`.
@@ -548,12 +531,10 @@ impl Frontend {
     pub fn edge_parts_for(
         &self,
         now: Instant,
-        (others, partners_places): (LeaseUse, Rate),
+        partners_places: Rate,
         further: [usize; 2],
     ) -> (Rate, [Rate; 2]) {
-        let own = self.lease_use(now);
-        let used = (own.taken + others.taken, (own.places + others.places).max(partners_places));
-        self.edge.parts_for(now, used, further)
+        self.edge.parts_for(now, partners_places, further)
     }
 
     pub fn spare_egress(&self) -> Rate {

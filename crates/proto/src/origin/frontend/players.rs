@@ -627,7 +627,7 @@ mod place_tests {
     #[test]
     fn a_player_that_only_the_origins_own_port_has_room_for_counts_as_refused() {
         let mut rig = Rig::at_age(40);
-        rig.edge.set_share(rig.now, Some(Default::default()));
+        rig.edge.set_admission(rig.now, Default::default());
         rig.edge.tick(rig.now, BITRATE.scaled(100.0), BITRATE.scaled(100.0));
         assert!(!rig.asks(1, 1, PlayerStage::Joining));
         assert!(rig.edge.lease_use(rig.now).is_refusing);

@@ -3,7 +3,7 @@
 use crate::edge::{FETCH_TIMEOUT, ObjectName, Purpose, Server, lease_length, successor};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Place, Successor};
-use crate::{Epoch, Instant, TimeDelta};
+use crate::{Epoch, Instant, Params, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
 const RETRY: TimeDelta = TimeDelta::secs(1);
@@ -60,6 +60,8 @@ pub(in crate::viewer) struct Lease {
     pub is_origin_starved: bool,
     /// What puts it ahead of the queue, if it lives on leases.
     pub place: Option<Place>,
+    /// Once it has been given back, its room may be another's by then. A server that did not give it could not tell.
+    pub place_ends: Instant,
     /// Its lease has been revoked, and has yet to be given back.
     pub is_revoked: bool,
     /// See [`EdgeRequest::is_served`].
@@ -98,6 +100,7 @@ impl Lease {
             round_trip: TimeDelta::ZERO,
             is_origin_starved: false,
             place: None,
+            place_ends: Instant::NEVER,
             is_revoked: false,
             is_served: false,
             may_have_to_move: false,
@@ -276,7 +279,7 @@ impl Lease {
             is_behind,
             purpose: Some(purpose),
             waited: (self.waited.as_millis() / 100).min(255) as u8,
-            place: self.place,
+            place: self.place.filter(|_| now < self.place_ends),
             is_served: self.is_served,
         }
     }
@@ -316,6 +319,7 @@ impl Lease {
     fn give_back(&mut self, now: Instant, server: Server) -> EdgeRequest {
         (self.ends, self.unanswered, self.is_revoked) = (self.ends.min(now), None, false);
         self.counted_until = self.ends;
+        self.place_ends = self.place_ends.min(now + Params::DEFAULT.edge.changing_time);
         EdgeRequest {
             holder: self.holder,
             server,
@@ -371,7 +375,7 @@ impl Lease {
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
         (self.counted_until, self.shows_place) = (self.ends, Instant::NEVER);
         self.note_on_air();
-        self.successor_key = response.successor_key;
+        (self.successor_key, self.place_ends) = (response.successor_key, Instant::NEVER);
         (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
         (self.drawn_before, self.place, self.is_revoked) = (self.drawn, response.place, false);
         Some(grant)
