@@ -1,6 +1,6 @@
 # 4352. Leases with no table: a model
 
-**Nothing here is built.** It is a model, for whoever replaces the tables and shares of [4350](4350-a-dead-servers-share.md).
+This is a model, made before [4800](4800-one-budget-and-no-shares.md) replaced the shares of [4350](4350-a-dead-servers-share.md).
 
 ## The question
 

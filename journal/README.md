@@ -1212,6 +1212,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4701. Two showings, or a wrong clock](4701-two-showings-or-a-wrong-clock.md)
 - [4750. Pictures that ffmpeg holds](4750-pictures-that-ffmpeg-holds.md)
 - [4751. Backlogs that drain slowly](4751-backlogs-that-drain-slowly.md)
+- [4800. One budget, and no shares](4800-one-budget-and-no-shares.md)
+- [4801. A permit at the edge](4801-a-permit-at-the-edge.md)
 - [4850. An Android library with no Android](4850-an-android-library.md)
 - [4900. The shipped servers on many machines](4900-the-shipped-servers-on-many-machines.md)
 

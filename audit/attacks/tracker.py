@@ -104,8 +104,8 @@ class WebSocketCaller(Caller):
     def ask(self, request, kind):
         try:
             self.tcp.sendall(frames([request]))
-            # A reply about a lease is under 126 bytes, so its frame's header has two.
             frame = self.tcp.recv(1500)
         except OSError:
             return None
-        return frame[12:] if frame.startswith(BINARY_FRAME) and frame[3] == kind else None
+        payload = frame[4:] if frame[1:2] == bytes([126]) else frame[2:]
+        return payload[10:] if frame.startswith(BINARY_FRAME) and payload[1] == kind else None

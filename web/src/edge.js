@@ -23,6 +23,7 @@ export const openConnection = (url, options) =>
 
 /**
  * Resolves to the status and the body. The status is 0 if it failed, or took or brought too much.
+ * What follows a `#` in `url` is the lease's permit, for the `Accept` header.
  * `onBytes`, if any, is given each piece of the body as it comes, and the status.
  */
 export async function fetchObject(url, range, mostBytes, timeoutMs, signal, onBytes) {
@@ -33,8 +34,9 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal, onBy
   let server, response;
   try {
     server = new URL(url).origin;
-    response = await fetch(url, {
-      headers: range ? { Range: range } : {},
+    const [address, permit] = String(url).split("#");
+    response = await fetch(address, {
+      headers: { ...(range && { Range: range }), ...(permit && { Accept: permit }) },
       ...EDGE_OPTIONS,
       signal: aborter.signal,
     });

@@ -1,35 +1,47 @@
 #!/usr/bin/env python3
 """A few addresses that know an object's name use up nginx's limits, so that it refuses honest viewers.
 
-Anyone who has had a lease knows a name. The flooders ask for its headers, 100 times a second each, while an honest address
-asks for the object four times a second. The control has one flooder, and the fault four.
+Each flooder has a lease, and asks for an object's headers 100 times a second. An honest address has a lease for every two
+requests that it makes in a second, which is four by default. The control has one flooder, and the fault four.
 
-    python3 few_addresses_use_up_the_edges_limits.py target/release/swarmcast [HONEST_PER_SECOND]      (needs nginx)
+    python3 few_addresses_use_up_the_edges_limits.py target/release/swarmcast [HONEST_PER_SECOND [LEASES_OF_A_FLOODER]]      (needs nginx)
 """
 import http.client, re, sys, threading, time
 from rig import *
+from stranger import *
 
 EDGE, HONEST, FLOODERS = "198.18.150.1", "198.18.201.1", [f"198.18.{210 + n}.1" for n in range(4)]
 
 
-def ask(source, method, path, per_second, seconds):
+def permits(source, count):
+    """Takes so many leases, and gives each back. Returns their `Accept` headers."""
+    caller, found = Caller(source), []
+    for holder in range(count):
+        reply = caller.ask(EDGE_REQUEST, struct.pack(">IB6xBB", holder, 0, 0x20, 0), EDGE_RESPONSE)
+        caller.ask(EDGE_REQUEST, struct.pack(">IB6xB", holder, 0, 0), EDGE_RESPONSE)
+        found.append("*/*;lease=" + re.search(rb"\x0f\x20([\w-]{32})", reply)[1].decode())
+    return found
+
+
+def ask(source, method, path, per_second, seconds, leases):
     """Returns the statuses."""
+    accepts = permits(source, leases)
     edge, statuses, end = http.client.HTTPConnection(EDGE, 8080, 5, (source, 0)), [], time.time() + seconds
     while time.time() < end:
-        edge.request(method, path)
+        edge.request(method, path, headers={"Accept": accepts[len(statuses) % leases]})
         reply = edge.getresponse()
         reply.read(), statuses.append(reply.status), time.sleep(1 / per_second)
     return statuses
 
 
-def flood(sources, path):
-    threads = [threading.Thread(target=ask, args=(source, "HEAD", path, 100, 11)) for source in sources]
+def flood(sources, path, leases):
+    threads = [threading.Thread(target=ask, args=(source, "HEAD", path, 100, 11, leases)) for source in sources]
     [it.start() for it in threads], [it.join() for it in threads]
 
 
 def honest(path, per_second):
     time.sleep(4)
-    statuses = ask(HONEST, "GET", path, per_second, 6)
+    statuses = ask(HONEST, "GET", path, per_second, 6, per_second // 2)
     print(statuses.count(200) / len(statuses))
 
 
@@ -50,7 +62,7 @@ with Rig(sys.argv[1]) as rig:
         sys.exit(2)
     served = []
     for count in 1, 4:
-        flooding = rig.job("x", "flood", FLOODERS[:count], names[-1])
+        flooding = rig.job("x", "flood", FLOODERS[:count], names[-1], int((sys.argv[3:] or [1])[0]))
         served.append(rig.job("c", "honest", names[-1], int((sys.argv[2:] or [4])[0]))())
         flooding()
         print(f"beside {count} flooders, {served[-1]:.0%} of an honest address's requests were served")

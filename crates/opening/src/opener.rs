@@ -95,9 +95,12 @@ impl Opener {
         while let Some(event) = opening.poll_event(now) {
             self.screen.borrow_mut().show(now, event, opening.max_delay(), &self.display);
         }
-        while let Some(PageFetch { server, name, offset, most_bytes }) = opening.poll_fetch(now) {
+        while let Some(PageFetch { server, name, offset, most_bytes, permit }) =
+            opening.poll_fetch(now)
+        {
             let timeout_ms = FETCH_TIMEOUT.as_millis() as u32;
-            self.display.fetch_next(server, &name.to_string(), offset, most_bytes, timeout_ms);
+            let path = swarmcast_proto::edge::Permit::append_to(permit, &name);
+            self.display.fetch_next(server, &path, offset, most_bytes, timeout_ms);
         }
         opening.poll_transmit(now).inspect(|it| self.display.send_early(it));
     }

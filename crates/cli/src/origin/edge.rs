@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use swarmcast_node::http_client::probe;
-use swarmcast_proto::edge::{EdgeStats, Purpose, UNLIMITED, object_key_prefix};
+use swarmcast_proto::edge::{EdgeStats, PermitKey, Purpose, UNLIMITED, object_key_prefix};
 use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::Snapshot;
 use swarmcast_server::gateway::{EdgeCertificate, Hls, HlsAuthority, Objects, PublicStatus};
@@ -87,6 +87,7 @@ pub fn prepare(
         paths,
         secret: secret.clone(),
         key_prefix: object_key_prefix(key),
+        permit_key: PermitKey::of(key),
         serves_hls: args.hls,
         bitrate: bitrates.iter().max().copied(),
         hls: admission,
@@ -144,6 +145,7 @@ pub struct NginxFile {
     paths: Paths,
     secret: String,
     key_prefix: u32,
+    permit_key: PermitKey,
     serves_hls: bool,
     /// That of the best rendition, if it was declared.
     bitrate: Option<Rate>,
@@ -252,6 +254,8 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("path", path.into()),
         ("stream", if file.paths == Paths::Named { "/[a-z0-9-]{1,40}" } else { "" }.into()),
         ("key", secret.into()),
+        ("permit_key", file.permit_key.text()),
+        ("has_budget", (budget != UNLIMITED).to_string()),
         ("key_prefix", format!("{key_prefix:08x}")),
         ("serves_hls", serves_hls.to_string()),
     ];

@@ -21,6 +21,10 @@ const FIRST: (f64, f64) = (360.0, 10.0);
 const FIRST_IN_A_PART: (f64, f64) = (150.0, 5.0);
 /// Requests fall on the parts at random, so with a smaller burst one would often be full by chance.
 const LEAST_PART_BURST: f64 = 20.0;
+/// Each request for one of the page's scripts counts as this much. No script is larger, compressed.
+const MOST_SCRIPT_BYTES: f64 = 300e3;
+/// A crowd comes within minutes, and may be many times as large as the edge could feed.
+const SCRIPTS_BURST_MINUTES: f64 = 10.0;
 /// The bitrate that is allowed for if none is declared.
 const UNDECLARED: Rate = Rate::kbps(9_000);
 
@@ -74,7 +78,7 @@ impl Limits {
         if patterns.is_empty() { "none".into() } else { patterns.join("|") }
     }
 
-    fn values(&self) -> [(&'static str, f64); 11] {
+    fn values(&self) -> [(&'static str, f64); 13] {
         let parts = f64::from(self.parts);
         let requests = self.requests.unwrap_or(0.0) / parts;
         let (burst, reserve) = (requests * BURST_SHARE, requests * RESERVE_SHARE);
@@ -84,6 +88,8 @@ impl Limits {
         let (third, burst_third) = ((per_minute / 3.0).max(200.0), (burst / 3.0).max(10.0));
         let first = (FIRST.0 / parts).max(FIRST_IN_A_PART.0).min(third / 2.0);
         let burst_first = (FIRST.1 / parts).max(FIRST_IN_A_PART.1).min(burst_third / 2.0);
+        let object_share = max_object_len(Span::Of4) as f64 / MOST_SCRIPT_BYTES;
+        let scripts_per_minute = self.requests.unwrap_or(0.0) * 6.0 * object_share;
         let whole = |number: f64| number.max(1.0).floor();
         // In the edge's headers, zero means no limit.
         let stated = |number: f64| self.requests.map_or(0.0, |_| number);
@@ -98,6 +104,8 @@ impl Limits {
             ("burst_lent", whole(burst / 2.0 - 1.0)),
             ("burst_thirds", whole(burst - 1.0)),
             ("burst_first", whole(burst_first)),
+            ("scripts_per_minute", whole(scripts_per_minute)),
+            ("burst_scripts", whole(scripts_per_minute * SCRIPTS_BURST_MINUTES)),
             ("burst_rest", whole(burst_third - burst_first)),
         ]
     }

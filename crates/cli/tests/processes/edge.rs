@@ -1,5 +1,6 @@
 //! What a real nginx sends to the origin, on the file that the origin has written.
 
+use std::cell::Cell;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -7,6 +8,9 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
+
+use swarmcast_proto::edge::PermitKey;
+use swarmcast_server::key_file;
 
 use crate::rig::*;
 
@@ -151,8 +155,30 @@ fn an_edge_finds_the_playlist_when_the_first_of_two_proxies_has_lost_its_origin(
 }
 
 /// An edge on `rig`'s file with no origin behind it, and a function that says whether it lets through
-/// a request from some address for the object with some number.
+/// a request from some address for the object with some number. Each request is on a lease of its own.
 fn limiter<'a>(rig: &Rig, edge: &'a Rig) -> (Process, impl Fn(usize, u64) -> bool + use<'a>) {
+    let ((nginx, path), permit, leases) = (lone_edge(rig, edge), permits(rig), Cell::new(0));
+    let passes = move |from: usize, number: u64| {
+        is_let_through(edge, &path(number), from, &permit(leases.replace(leases.get() + 1), false))
+    };
+    (nginx, passes)
+}
+
+/// Gives the `Accept` header of the lease with some number at `rig`'s origin, which may be a fast one.
+fn permits(rig: &Rig) -> impl Fn(u32, bool) -> String + use<> {
+    let key = PermitKey::of(&key_file::load(&rig.path("data/key")).unwrap().unwrap());
+    move |holder, is_fast| key.issue((([192, 0, 2, 1], 1).into(), holder), is_fast).header()
+}
+
+fn is_let_through(edge: &Rig, path: &str, from: usize, accept: &str) -> bool {
+    let request = format!("HEAD {path} HTTP/1.0\r\nFrom: {from}\r\nAccept: {accept}\r\n\r\n");
+    let answer = answer_to(edge, &request);
+    assert!(answer.contains(" 502 ") || answer.contains(" 429 "), "{answer}");
+    answer.contains(" 502 ")
+}
+
+/// The edge, and a function that gives the path of the object with some number.
+fn lone_edge(rig: &Rig, edge: &Rig) -> (Process, impl Fn(u64) -> String + use<>) {
     // A header stands for the address. Rates are by the minute, cut to a sixtieth, so that time plays little part.
     let slowed =
         |word: &str| match word.strip_prefix("rate=").and_then(|it| it.strip_suffix("r/m;\n")) {
@@ -161,19 +187,49 @@ fn limiter<'a>(rig: &Rig, edge: &'a Rig) -> (Process, impl Fn(usize, u64) -> boo
         };
     let site: String = site_in(edge, rig, [STANDBY; 2])
         .replace("$binary_remote_addr", "$http_from")
-        .replace("$remote_addr", "$http_from")
+        .replace("?$remote_addr", "?$http_from")
         .split_inclusive([' ', '\n'])
         .map(slowed)
         .collect();
     let (before, _) = site.split_once("[0-9a-f]{8}").unwrap();
     let prefix = before[before.len() - 8..].to_owned();
-    let passes = move |from: usize, number: u64| {
-        let path = format!("/edge/1-{:016}/0/{number}-{prefix}{:08}.bin", 0, 0);
-        let answer = answer_to(edge, &format!("HEAD {path} HTTP/1.0\r\nFrom: {from}\r\n\r\n"));
-        assert!(answer.contains(" 502 ") || answer.contains(" 429 "), "{answer}");
-        answer.contains(" 502 ")
+    let path = move |number| format!("/edge/1-{:016}/0/{number}-{prefix}{:08}.bin", 0, 0);
+    (nginx(edge, &site, "edge"), path)
+}
+
+#[test]
+fn a_lease_has_one_allowance_at_however_many_addresses_and_all_who_show_none_share_one() {
+    let (rig, edge) = (Rig::new(), Rig::new());
+    let _origin = rig.origin(FLAGS);
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    let ((_nginx, path), permit) = (lone_edge(&rig, &edge), permits(&rig));
+    // From one address, most requests are decided by the lender.
+    let passed = |addresses: usize, accept: &dyn Fn(usize) -> String| {
+        (0..200)
+            .filter(|&nth| is_let_through(&edge, &path(1), nth % addresses, &accept(nth)))
+            .count()
     };
-    (nginx(edge, &site, "edge"), passes)
+    let forged = |nth| format!("*/*;lease=s{nth:09}{}", &permit(0, false)[20..]);
+    assert!((31..34).contains(&passed(200, &|_| permit(1, false))));
+    assert!((31..34).contains(&passed(1, &|_| permit(2, false))));
+    assert!((101..115).contains(&passed(200, &|_| permit(3, true))));
+    assert!((31..34).contains(&passed(200, &forged)));
+    assert!(passed(200, &|_| "*/*".into()) < 3);
+    // None of that has crowded out an office.
+    assert_eq!(passed(1, &|nth| permit(10 + nth as u32 % 20, false)), 200);
+}
+
+#[test]
+fn beyond_their_first_visits_all_addresses_together_have_one_limit_on_the_page() {
+    let (rig, edge) = (Rig::new(), Rig::new());
+    let _origin = rig.origin(&FLAGS.replace("1Gbit", "2Mbit"));
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    let _nginx = lone_edge(&rig, &edge);
+    let passes = |from| is_let_through(&edge, "/swarmcast.wasm", from, "*/*");
+    // Ten minutes of the budget pay for 446, and each address has 25.
+    let passed = (0..1_000).filter(|nth| passes(nth % 4)).count();
+    assert!((540..555).contains(&passed), "{passed}");
+    assert!((0..10).all(|_| passes(4)));
 }
 
 #[test]

@@ -69,7 +69,7 @@ impl Fetcher {
                 shared.get(
                     (server, pinned),
                     &fetch.name.to_string(),
-                    (fetch.range_header(), fetch.max_body_len()),
+                    (headers_of(&fetch), fetch.max_body_len()),
                 ),
             )
             .await;
@@ -85,7 +85,8 @@ impl Fetcher {
         for edge in self.link.edges().cloned() {
             let shared = self.shared.clone();
             self.thread.spawn(async move {
-                let list = shared.get((edge, None), TrackerList::PATH, (None, Fetch::MAX_BODY_LEN));
+                let list =
+                    shared.get((edge, None), TrackerList::PATH, (Vec::new(), Fetch::MAX_BODY_LEN));
                 if let Ok(Ok(file)) = timeout(TIMEOUT, list).await {
                     shared.tracker_lists.lock().push(file.body);
                     shared.driver.wake_by_ref();
@@ -107,12 +108,17 @@ impl Fetcher {
     }
 }
 
+fn headers_of(fetch: &Fetch) -> Vec<(header::HeaderName, String)> {
+    let range = fetch.range_header().map(|it| (header::RANGE, it));
+    range.into_iter().chain(fetch.permit.map(|it| (header::ACCEPT, it.header()))).collect()
+}
+
 impl Shared {
     async fn get(
         &self,
         (server, pinned): (String, Option<PinnedConnector>),
         path: &str,
-        (range, most_bytes): (Option<String>, usize),
+        (headers, most_bytes): (Vec<(header::HeaderName, String)>, usize),
     ) -> Result<Response, Box<dyn Error + Send + Sync>> {
         let url: Uri = format!("{server}{path}").parse()?;
         let mut connection = match self.take_idle(&server) {
@@ -128,7 +134,7 @@ impl Shared {
             }
         };
         let request =
-            range.into_iter().fold(get_request(&url), |it, range| it.header(header::RANGE, range));
+            headers.into_iter().fold(get_request(&url), |it, (name, value)| it.header(name, value));
         connection.ready().await?;
         let (head, body) = connection.send_request(request.body(Empty::new())?).await?.into_parts();
         let body = Limited::new(body, most_bytes).collect().await?.to_bytes().into();

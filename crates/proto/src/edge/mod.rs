@@ -13,6 +13,7 @@ pub(crate) mod lease_length;
 mod leases;
 mod leases_out;
 pub(crate) mod object;
+mod permit;
 mod places;
 mod published;
 mod request_limit;
@@ -35,6 +36,7 @@ pub(crate) use self::lease_length::longest_under;
 pub use self::leases::EdgeStats;
 pub(crate) use self::leases_out::LeasesOut;
 pub use self::object::{ObjectName, max_object_len, span_for};
+pub use self::permit::{Permit, PermitKey};
 pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
 pub use self::request_limit::requests_per_second;
@@ -117,6 +119,8 @@ pub struct Fetch {
     pub name: ObjectName,
     /// The bytes to ask for in a `Range` header, if not all. It may reach beyond the object's end.
     pub range: Option<Range<usize>>,
+    /// For the `Accept` header, if the edge is to be asked.
+    pub permit: Option<Permit>,
 }
 
 impl Fetch {

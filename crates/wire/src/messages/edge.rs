@@ -271,6 +271,8 @@ wire_struct! {
         pub is_ts: bool = 13,
         /// With a page's head start: how many bytes come before `start` in its object, or zero if that is not known.
         pub start_offset: u32 = 14,
+        /// With a lease on the edge: the ASCII text that the viewer is to show there.
+        pub permit: Option<[u8; 32]> = 15,
         /// With a place on the edge: the lower half of the key in the name of a `Successor`.
         pub successor_key: u32 = 60,
     }

@@ -236,7 +236,7 @@ prop_compose! {
         let (keys, newest) = (ObjectKeys { span: Span::ALL[seq as usize % Span::ALL.len()], period, current, next }, GenerationId { epoch, seq });
         let grant = Grant { server: Server::Edge, terms, keys, newest, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
-        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32, successor_key: burst })
+        TrackerMessage::EdgeResponse(EdgeResponse { permit: Some([token as u8; 32]), token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32, successor_key: burst })
     }
 }
 

@@ -63,8 +63,10 @@ impl Fetcher {
     /// Begins one.
     pub fn fetch(&mut self, fetch: &Fetch, server: SocketAddr, socket: &EmulatedSocket) {
         let range = fetch.range_header().map(|it| format!("Range: {it}\r\n")).unwrap_or_default();
+        let permit =
+            fetch.permit.map(|it| format!("Accept: {}\r\n", it.header())).unwrap_or_default();
         let head = format!(
-            "GET {} HTTP/1.1\r\nHost: {server}\r\nUser-Agent: swarmcast-lab\r\n{range}\r\n",
+            "GET {} HTTP/1.1\r\nHost: {server}\r\nUser-Agent: swarmcast-lab\r\n{range}{permit}\r\n",
             fetch.name
         );
         let is_free = |it: &Connection| it.server == server && it.request.is_none();

@@ -411,6 +411,15 @@ fn an_origin_that_has_never_heard_its_partner_has_half_of_any_rise_in_the_budget
     assert!(rig.run(10, [INSIDE, QUEUE]).into_iter().eq(INSIDE));
 }
 
+/// It has no share on its disk, and the other may hold every place.
+#[test]
+#[should_panic = "known issue"]
+fn an_origin_that_has_never_heard_its_partner_lets_newcomers_on_the_edge() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.pair_up(None);
+    assert!(!rig.run(600, [INSIDE]).is_empty(), "known issue: all of the budget lies idle");
+}
+
 #[test]
 fn a_place_that_is_kept_is_not_given_away_as_the_first_lease() {
     let mut rig = Rig::empty(None, Rate::ZERO);

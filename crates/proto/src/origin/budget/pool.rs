@@ -11,6 +11,9 @@ use crate::fair_share::{Demand, divide};
 /// Streams' first needs may take this share of the whole from those who are watching others.
 const LEAST_SHARE: f64 = 0.25;
 
+/// Places are never taken back, so paid streams keep this share of an edge free for buyers who have yet to come.
+const BUYERS_SHARE: f64 = 0.25;
+
 /// What one stream asks of a [`Pool`]. Each of the first four includes those before it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PoolDemand {
@@ -26,6 +29,8 @@ pub struct PoolDemand {
     pub grain: Rate,
     /// Those who are watching or waiting.
     pub audience: f64,
+    /// Anyone can fill a free stream, so one that is paid for is given room for more before any of those.
+    pub is_paid: bool,
 }
 
 /// A rate that streams share. Each has a number of its caller's choosing.
@@ -46,6 +51,8 @@ impl Pool {
     pub fn take(&mut self, stream: u64, demand: PoolDemand) -> Rate {
         self.streams.entry(stream).or_default().0 = demand;
         let most_least = self.total.scaled(LEAST_SHARE / self.streams.len() as f64);
+        let paid = self.streams.values().filter(|(it, _)| it.is_paid && it.grain > Rate::ZERO);
+        let for_buyers = self.total.scaled(BUYERS_SHARE / paid.count().max(1) as f64);
         let steps = |(&stream, &(it, held)): (&u64, &(PoolDemand, Rate))| {
             let (crowd, mut reached) = (it.audience + 1.0, Rate::ZERO);
             let least = if most_least < it.grain { Rate::ZERO } else { it.least.min(most_least) };
@@ -55,14 +62,19 @@ impl Pool {
                 Rate::ZERO
             };
             let shared = |step| (step, Rate::ZERO, 0);
+            // Room to come and go is for those who are watching, so on the cap a free stream's is not put last.
+            let is_after_buyers = !it.is_paid && it.grain > Rate::ZERO;
+            let free = if is_after_buyers { 2 } else { 0 };
+            let has_places = it.is_paid && it.grain > Rate::ZERO;
+            let for_buyers = if has_places { it.in_use + for_buyers } else { Rate::ZERO };
             [
                 (shared(0), least, 1.0),
                 (shared(1), it.in_use.min(held), 1.0),
                 // Equal parts of what is left might each be too small, so the poorest is served whole.
-                ((2, it.in_use, stream), next_grain, 1.0),
-                (shared(3), it.needed.max(it.in_use), 1.0),
-                (shared(4), it.wanted, crowd),
-                (shared(5), self.total, crowd),
+                ((2 + free, it.in_use, stream), next_grain, 1.0),
+                (shared(3 + free), it.needed.max(it.in_use).max(for_buyers), 1.0),
+                (shared(6 + u8::from(!it.is_paid)), it.wanted, crowd),
+                (shared(8), self.total, crowd),
             ]
             .map(|(priority, level, weight)| {
                 let wanted = level.less(reached);
@@ -96,7 +108,7 @@ mod tests {
 
     fn demand([least, in_use, needed, wanted]: [u64; 4], audience: f64) -> PoolDemand {
         let [least, in_use, needed, wanted] = [least, in_use, needed, wanted].map(Rate::kbps);
-        PoolDemand { least, in_use, needed, wanted, grain: Rate::ZERO, audience }
+        PoolDemand { least, in_use, needed, wanted, grain: Rate::ZERO, audience, is_paid: false }
     }
 
     /// Each stream's share in kbit/s, once all have taken theirs twice.
@@ -125,6 +137,17 @@ mod tests {
     fn a_budget_that_holds_two_places_is_not_split_into_three_that_hold_none() {
         let waiting = PoolDemand { grain: Rate::kbps(400), ..demand([400, 0, 400, 1_200], 5.0) };
         assert_eq!(settle(&mut Pool::new(Rate::kbps(1_000)), [waiting; 3]), [400, 400, 200]);
+    }
+
+    #[test]
+    fn a_rush_to_a_free_stream_leaves_room_for_buyers_and_keeps_what_it_has() {
+        let on_edge =
+            |rates, is_paid| PoolDemand { grain: Rate::kbps(10), is_paid, ..demand(rates, 50.0) };
+        let mut pool = Pool::new(Rate::kbps(1_000));
+        let rush = on_edge([10, 0, 9_000, 9_000], false);
+        assert_eq!(settle(&mut pool, [rush, on_edge([10, 50, 50, 70], true)]), [700, 300]);
+        let rush = on_edge([10, 600, 9_000, 9_000], false);
+        assert_eq!(settle(&mut pool, [rush, on_edge([10, 300, 900, 900], true)]), [600, 400]);
     }
 
     proptest! {

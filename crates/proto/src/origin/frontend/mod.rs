@@ -67,6 +67,7 @@ impl Frontend {
         frontend.set_place_keys((&config.key).into(), 0);
         (frontend.has_partner, frontend.edge.max_delay) =
             (config.partner.is_some(), config.max_delay);
+        frontend.set_server_key(&config.key);
         frontend.tracker.on_new_run(now);
         if config.last_epoch.is_some() {
             frontend.edge.expect_places();
@@ -101,6 +102,10 @@ impl Frontend {
         }
     }
 
+    pub fn set_server_key(&mut self, key: &crate::SigningKey) {
+        self.edge.permit_key = crate::edge::PermitKey::of(key);
+    }
+
     pub fn settings(&self) -> FrontendSettings {
         FrontendSettings {
             max_delay: self.edge.max_delay,
@@ -108,6 +113,7 @@ impl Frontend {
             softens: self.edge.softens(),
             edge_budget: self.edge.budget,
             edge_request_limit: self.edge.request_limit,
+            permit_key: self.edge.permit_key,
             hls: self.hls_terms.clone(),
         }
     }
@@ -119,7 +125,7 @@ impl Frontend {
     pub fn follow_settings(&mut self, settings: FrontendSettings) {
         (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
         self.edge.set_softens(settings.softens);
-        self.hls_terms = settings.hls;
+        (self.hls_terms, self.edge.permit_key) = (settings.hls, settings.permit_key);
         self.set_edge_budget(settings.edge_budget);
         self.set_edge_request_limit(settings.edge_request_limit);
     }

@@ -176,13 +176,14 @@ impl Opening {
     /// The next object to fetch, if the picture needs it, the lease covers it and it should exist.
     pub fn poll_fetch(&mut self, now: Instant) -> Option<PageFetch> {
         let in_hand = self.in_hand(now);
-        let (_, objects) = self.leased.as_mut().filter(|_| !self.has_stopped)?;
+        let (response, objects) = self.leased.as_mut().filter(|_| !self.has_stopped)?;
         let most = if objects.has_bytes() { MOST_FETCHES } else { head_start::OBJECTS };
         let is_needed = match in_hand {
             Some(in_hand) => in_hand < ENOUGH_IN_HAND && objects.under_way() < most,
             None => objects.count() < most,
         };
-        (is_needed && objects.may_begin(now)).then(|| objects.begin(now))?
+        let fetch = (is_needed && objects.may_begin(now)).then(|| objects.begin(now))??;
+        Some(PageFetch { permit: crate::edge::Permit::of(response), ..fetch })
     }
 
     /// The next datagram for the page's socket.

@@ -130,7 +130,13 @@ impl Objects {
             most_bytes,
             has_ended: false,
         });
-        Some(PageFetch { server: head_start::server(&grant), name, offset, most_bytes })
+        Some(PageFetch {
+            server: head_start::server(&grant),
+            name,
+            offset,
+            most_bytes,
+            permit: None,
+        })
     }
 
     /// Returns the genuine generations that these `bytes` of the `nth` complete, from the grant's start on.

@@ -40,6 +40,7 @@ fn reply(decision: EdgeDecision) -> Vec<u8> {
         is_active: false,
         is_starved: false,
         is_ts: false,
+        permit: None,
         start_offset: 0,
         successor_key: 0,
     };
