@@ -146,8 +146,14 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   const wrongKey = path.replace(/\w{8}\.bin$/, "00000000.bin");
   const guessed = path.replace(/\w{16}\.bin$/, "0000000000000000.bin");
   const unmade = path.replace(/\/\d+-(\w+\.bin)$/, "/200-$1");
+  // Each request shows another lease, as for a cheat who has had many.
+  const config = readFileSync(`${origin.data}/edge-nginx.conf`, "utf8");
+  const [, key] = config.match(/secure_link_md5 "\S+ (\S+)"/);
   const cheat = `
-    const get = (path) => fetch("${base}" + path).then((it) => it.arrayBuffer());
+    import { createHash, randomUUID } from "node:crypto";
+    const sign = (name) => name + createHash("md5").update(name + " ${key}").digest("base64url");
+    const headers = () => ({ Accept: "*/*;lease=" + sign("s" + randomUUID().slice(0, 9)) });
+    const get = (path) => fetch("${base}" + path, { headers: headers() }).then((it) => it.arrayBuffer());
     for (const path of ${JSON.stringify([guessed, wrongKey, unmade, unmade])}) await get(path);
     const ends = Date.now() + 12_000;
     const loop = async () => { while (Date.now() < ends) await get("${path}?" + Math.random()); };
