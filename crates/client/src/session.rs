@@ -8,13 +8,13 @@ use std::time::Duration;
 use swarmcast_node::bootstrap::{self, OriginNames, is_private};
 use swarmcast_node::http_client::{Fetcher, HttpThread, Tunnelled};
 use swarmcast_node::{
-    ArrivalClock, Driver, Forward, PortMap, Throttled, Udp, Wakeups, WebRtc, clock, fresh_seed,
-    local_ip_towards,
+    ArrivalClock, Driver, Forward, PortMap, StreamTag, Throttled, Udp, Wakeups, WebRtc, clock,
+    fresh_seed, local_ip_towards,
 };
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
 use swarmcast_proto::{Event, Instant, Played, StreamUrl, TimeDelta, Viewer, ViewerStats};
 
-use crate::{BootstrapError, Quality, Rate, Rendition, State, Stats, Upload};
+use crate::{BootstrapError, Quality, Rate, Refusal, Rendition, State, Stats, Upload};
 
 /// This long after the last video or admission, and with no peer, nothing is urgent but a tracker's reply.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(5);
@@ -24,7 +24,7 @@ const LIST_PATIENCE: TimeDelta = TimeDelta::millis(500);
 /// ...and then this often.
 const LIST_INTERVAL: TimeDelta = TimeDelta::secs(15);
 
-/// What the owner has chosen.
+/// What the owner has chosen, and what the network allows.
 #[derive(Clone, Copy)]
 pub(crate) struct Settings {
     pub upload: Upload,
@@ -35,6 +35,8 @@ pub(crate) struct Settings {
     pub maps_port: bool,
     pub uses_udp: bool,
     pub uses_peers: bool,
+    /// This network has been found to lose full datagrams.
+    pub has_narrow_path: bool,
 }
 
 impl Default for Settings {
@@ -48,13 +50,14 @@ impl Default for Settings {
             maps_port: true,
             uses_udp: true,
             uses_peers: true,
+            has_narrow_path: false,
         }
     }
 }
 
 impl Settings {
     fn sends_udp(&self) -> bool {
-        self.uses_udp && self.uses_peers
+        self.uses_udp && self.uses_peers && !self.has_narrow_path
     }
 
     /// Asks the router to forward a port to `local`, if that is allowed and could help.
@@ -76,6 +79,15 @@ impl Settings {
             || (self.is_metered && !self.uploads_when_metered);
         if is_off { Some(Rate::ZERO) } else { socket.rate() }
     }
+}
+
+/// Whether parents were to send video, and it has not come.
+fn shows_lost_video(event: &Event) -> bool {
+    use Refusal::{DownlinkTooSlow, NoPath, Underfed};
+    matches!(
+        event,
+        Event::Skip { .. } | Event::State(State::Refused(Underfed | DownlinkTooSlow | NoPath))
+    )
 }
 
 pub(crate) struct Session {
@@ -112,7 +124,7 @@ impl Session {
         routes.trackers.iter().for_each(|(address, name)| socket.add_tracker(link, *address, name));
         let socket = if settings.sends_udp() { socket } else { socket.without_udp() };
         let mut socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
-        socket.set_tag(swarmcast_node::StreamTag::needed_by(link));
+        socket.set_tag(StreamTag::needed_by(link));
         let fetcher = Fetcher::new(link, thread, waker.clone());
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
@@ -161,12 +173,14 @@ impl Session {
     pub fn turn(&mut self, mut handle: impl FnMut(Event, Instant)) -> io::Result<()> {
         let wakeups = self.wakeups();
         self.driver.set_wakeups(wakeups);
+        let mut lacks_video = false;
         self.driver.turn(Instant::NEVER, |viewer, now| {
             while let Some(event) = viewer.poll_event() {
                 self.dns.observe(&event, now);
                 if let Event::Play { .. } | Event::State(State::Live) = event {
                     self.last_progress = now;
                 }
+                lacks_video |= shows_lost_video(&event);
                 match event {
                     Event::Fetch(fetch) => self.fetcher.fetch(fetch),
                     event => handle(event, now),
@@ -175,6 +189,10 @@ impl Session {
         })?;
         self.fetcher.deliver(self.driver.role_mut());
         self.find_trackers();
+        if lacks_video {
+            let (server, tag) = (self.driver.role().tracker(), StreamTag::needed_by(&self.link));
+            self.driver.socket_mut().beneath().suspect_narrow_path(server, tag);
+        }
         if self.local.is_ipv4() && is_private(self.local.ip()) {
             let policy = self.driver.role().lan_policy();
             self.driver.socket_mut().set_lan(self.local, policy);
@@ -273,6 +291,11 @@ impl Session {
     /// Whether the network has begun to block UDP.
     pub fn has_lost_udp(&mut self) -> bool {
         self.driver.socket_mut().beneath().has_lost_udp()
+    }
+
+    /// Whether the network has been found to pass only small datagrams.
+    pub fn has_narrow_path(&mut self) -> bool {
+        self.driver.socket_mut().beneath().has_narrow_path()
     }
 
     /// `earlier`, with this session's figures added.

@@ -131,7 +131,8 @@ impl Worker {
                 }
                 Some(Command::NetworkChanged) => self.next_network_check = clock::now(),
                 Some(Command::Suspend) => {
-                    self.is_suspended = true;
+                    // It may wake on another network.
+                    (self.is_suspended, self.settings.has_narrow_path) = (true, false);
                     self.interrupt();
                 }
                 Some(Command::Resume) => {
@@ -181,6 +182,11 @@ impl Worker {
             tracing::info!("The network has begun to block UDP; joining again.");
             self.interrupt();
             self.next_network_check = now;
+        } else if session.has_narrow_path() {
+            tracing::info!("This network loses large UDP packets, so the video will come by HTTP.");
+            self.settings.has_narrow_path = true;
+            self.interrupt();
+            self.next_network_check = now;
         }
     }
 
@@ -191,6 +197,7 @@ impl Worker {
         if is_same == Some(true) {
             return;
         }
+        self.settings.has_narrow_path &= self.session.is_none();
         // An address that the owner chose cannot be bound twice.
         if is_same == Some(false) && self.settings.listen.is_some() {
             self.interrupt();

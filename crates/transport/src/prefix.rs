@@ -150,5 +150,30 @@ pub fn is_on_link(address: SocketAddr, local: SocketAddr) -> bool {
 /// Whether we may send to an `address` that an untrusted node has named. It must be no more private
 /// than the origin's, so that nobody on the internet can aim us at our own network.
 pub fn may_contact(address: SocketAddr, origin: SocketAddr) -> bool {
-    address.port() != 0 && scope(address.ip()) >= scope(origin.ip()).max(Scope::Machine)
+    let least = match scope(origin.ip()) {
+        // What is sent to the unspecified address reaches this machine.
+        _ if origin.ip().is_unspecified() => Scope::Machine,
+        // Something stands for it, as NAT64's `64:ff9b::/96` does, so it may be anywhere.
+        Scope::Nobody => Scope::Public,
+        known => known,
+    };
+    address.port() != 0 && scope(address.ip()) >= least
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_origin_behind_nat64_opens_no_private_address() {
+        let allows = |address: &str, origin: &str| {
+            may_contact(address.parse().unwrap(), origin.parse().unwrap())
+        };
+        for origin in ["[64:ff9b::c000:201]:443", "[64:ff9b:1::c000:201]:443"] {
+            for private in ["127.0.0.1:53", "10.0.0.1:53", "[fd00::1]:53", "[64:ff9b::a00:1]:53"] {
+                assert!(!allows(private, origin), "{private} by {origin}");
+            }
+            assert!(allows("[2001:db8::1]:7350", origin));
+        }
+    }
 }

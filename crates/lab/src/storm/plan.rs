@@ -20,8 +20,8 @@ use super::part::{Part, Server, WatcherKind};
 pub const JOIN_LIMIT: TimeDelta = TimeDelta::secs(JOIN_LIMIT_S as i64);
 const JOIN_LIMIT_S: u32 = 8;
 pub const KILL_GAP_S: u32 = 5;
-/// Brings the certificate to the size of a public chain of ECDSA certificates, about 2.5 kB.
-const CERTIFICATE_PADDING: usize = 2_100;
+/// Brings the certificate to the size of Let's Encrypt's default chain of ECDSA certificates, about 3.4 kB.
+const CERTIFICATE_PADDING: usize = 3_000;
 const TICKET_LIFE_S: u64 = 24 * 3_600;
 
 /// Who comes, and what happens meanwhile.

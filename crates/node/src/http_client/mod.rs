@@ -5,6 +5,7 @@
 mod connect;
 mod fetcher;
 pub mod metered;
+mod narrow_path;
 mod pinned;
 mod poller;
 pub mod probe;

@@ -23,9 +23,10 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::HttpThread;
 use super::connect::{connect, origin_url_for};
+use super::narrow_path::NarrowPath;
 use super::udp_silence::{self, UdpSilence};
 use crate::bootstrap::is_private;
-use crate::{Socket, clock, fresh_seed};
+use crate::{Socket, StreamTag, clock, fresh_seed};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Leaving waits this long at most for a socket to write, or to open again if it had been idle.
@@ -43,6 +44,7 @@ pub struct Tunnelled<S> {
     fallback: Option<TcpFallback>,
     uses_udp: bool,
     silence: UdpSilence,
+    narrow_path: NarrowPath,
     /// To the origin, to its standby, and to each tracker that the viewer has called.
     tunnels: Vec<Tunnel>,
 }
@@ -87,6 +89,7 @@ impl<S> Tunnelled<S> {
         driver: Waker,
     ) -> io::Result<Self> {
         let secret = *fresh_seed()?.first_chunk().expect("a seed has 32 bytes");
+        let nonce = *fresh_seed()?.first_chunk().expect("a seed has 32 bytes");
         let standby = config.standby.zip(link.standby.as_ref());
         let tunnels = [(config.origin, &link.origin)].into_iter().chain(standby);
         let tunnels = tunnels.map(|(address, name)| Tunnel {
@@ -106,6 +109,7 @@ impl<S> Tunnelled<S> {
             )),
             uses_udp: true,
             silence: UdpSilence::default(),
+            narrow_path: NarrowPath::new(u64::from_le_bytes(nonce)),
             tunnels: tunnels.collect(),
         })
     }
@@ -131,6 +135,18 @@ impl<S> Tunnelled<S> {
     /// Whether UDP has worked, and now a server that is there answers only by TCP.
     pub fn has_lost_udp(&self) -> bool {
         self.silence.is_block(clock::now())
+    }
+
+    /// Video is missing, so it tries whether full datagrams reach `server`, which needs `tag`.
+    pub fn suspect_narrow_path(&mut self, server: SocketAddr, tag: Option<StreamTag>) {
+        if self.fallback.is_none() {
+            self.narrow_path.suspect(clock::now(), server, tag);
+        }
+    }
+
+    /// Whether small datagrams pass and full ones do not.
+    pub fn has_narrow_path(&self) -> bool {
+        self.narrow_path.is_found()
     }
 
     /// Undoes [`Self::without_udp`]. TCP is used too, until the origin answers by UDP.
@@ -301,8 +317,14 @@ impl<S: Socket> Socket for Tunnelled<S> {
             if ends_silence || (is_server && self.fallback.take().is_some()) {
                 self.tunnels.iter_mut().for_each(Tunnel::reset);
             }
+            if is_server {
+                self.narrow_path.on_datagram(datagram);
+            }
             deliver(from, datagram);
         })?;
+        if let Some((server, requests)) = self.narrow_path.poll_requests(clock::now()) {
+            self.socket.send(requests.iter().map(|it| Transmit::new(server, it)));
+        }
         let Some(fallback) = &mut self.fallback else {
             let mut note = |server, _: &mut [u8]| self.silence.on_reply_by_tcp(server);
             self.tunnels.iter_mut().for_each(|it| it.receive(&mut note));
@@ -321,7 +343,7 @@ impl<S: Socket> Socket for Tunnelled<S> {
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
         let datagrams = datagrams.inspect(|&Transmit { to, datagram, .. }| {
-            let datagram = &datagram[crate::StreamTag::len_in(datagram)..];
+            let datagram = &datagram[StreamTag::len_in(datagram)..];
             if unconnected_payload(datagram).is_none() {
                 return;
             }
@@ -370,8 +392,14 @@ mod tests {
             tunnel.receive(&mut |_, _| {});
         }
         let (fallback, silence) = (Some(TcpFallback::new(Vec::new())), UdpSilence::default());
-        let mut socket =
-            Tunnelled { socket: (), fallback, uses_udp: false, silence, tunnels: vec![tunnel] };
+        let mut socket = Tunnelled {
+            socket: (),
+            fallback,
+            uses_udp: false,
+            silence,
+            narrow_path: NarrowPath::new(0),
+            tunnels: vec![tunnel],
+        };
         assert_eq!([socket.take_refusal(), socket.take_refusal()], [Some((address, true)), None]);
     }
 }

@@ -110,10 +110,17 @@ impl Batch {
             segment_size: (!run.is_single()).then_some(run.stride),
             src_ip: run.from,
         };
-        let _ = match &port.state {
+        let outcome = match &port.state {
             Some(state) => state.try_send((&port.socket).into(), &transmit),
             None => port.socket.send_to(transmit.contents, run.to).map(drop),
         };
+        // The kernel refuses a run whose datagrams are too long for our own link, but fragments each by itself.
+        if !run.is_single() && outcome.is_err_and(|it| it.kind() != io::ErrorKind::WouldBlock) {
+            for start in run.bytes.clone().step_by(run.stride) {
+                let bytes = start..run.bytes.end.min(start + run.stride);
+                self.send_run(port, &Run { stride: bytes.len(), bytes, ..*run });
+            }
+        }
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -111,6 +111,8 @@ impl Udp {
             .ok();
         #[cfg(any(target_os = "linux", target_os = "android"))]
         request_destinations(&socket, false);
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        let_routers_fragment(&socket);
         Ok(Self::on(Poller::new(Some(&socket))?, Arc::new(Port { socket, state }), is_ipv6))
     }
 
@@ -255,6 +257,14 @@ impl Udp {
         }
         Ok(())
     }
+}
+
+/// `quinn-udp` forbids fragments, since QUIC can shorten its packets. Ours are as long as their generation's blocks.
+/// Routers do the cutting, so no ICMP is needed or believed, and what leaves here is what the cap has counted.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn let_routers_fragment(socket: &UdpSocket) {
+    use rustix::net::sockopt::{Ipv4PathMtuDiscovery, set_ip_mtu_discover};
+    let _ = set_ip_mtu_discover(socket, Ipv4PathMtuDiscovery::OMIT);
 }
 
 /// `quinn-udp` asks for each datagram's destination, congestion mark and timestamp. We never read the

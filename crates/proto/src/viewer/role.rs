@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::{Host, Subscription, Viewer};
+use crate::prefix::is_ipv6;
 use crate::wire::{
     AdmissionDecision, Denial, DownstreamBody, PeerResponse, TrackerMessage, Versions,
 };
@@ -156,6 +157,14 @@ impl Role for Viewer {
         let sender = message.token().and_then(sender);
         sender.inspect(|&it| self.host.trackers.on_reply(it));
         let is_good = match &message {
+            // It left by IPv6 and arrived by IPv4, from another port than our other requests do.
+            TrackerMessage::Cookie { reflexive_address, .. }
+                if is_ipv6(from)
+                    && reflexive_address.is_ipv4()
+                    && sender.is_some_and(|it| it.is_ipv4()) =>
+            {
+                return sender.into_iter().for_each(|it| self.host.trackers.drop_ipv6_route(it));
+            }
             TrackerMessage::Trackers(_, list) if sender.is_some() => {
                 return self.on_referral(now, list, net);
             }

@@ -375,9 +375,11 @@ impl Frontend {
         self.tracker.may_check(now, from, cookie)
     }
 
-    /// Whether `caller` may watch, and can do so only with shorter blocks.
+    /// Whether `caller` may watch, and can do so only with shorter blocks. IPv6's header makes a full packet longer
+    /// than the 1,280 bytes that it guarantees, and its routers never fragment.
     pub fn needs_small_mtu(&self, caller: SocketAddr) -> bool {
-        LinkProfile::between(&[caller]).needs_small_mtu && self.tracker.is_authorized(caller)
+        (LinkProfile::between(&[caller]).needs_small_mtu || crate::prefix::is_ipv6(caller))
+            && self.tracker.is_authorized(caller)
     }
 
     /// Whether the viewer at `address` has been told to connect to the origin for `rendition`.

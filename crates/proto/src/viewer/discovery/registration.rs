@@ -33,6 +33,9 @@ const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 /// How often a viewer that allows no peers reports to the origin, once it plays.
 const REPORT_INTERVAL: TimeDelta = TimeDelta::secs(10);
 
+/// Some NATs forget a mapping after 30 s, and a busy tracker wants announcements only every 60.
+const KEEPALIVE_INTERVAL: TimeDelta = TimeDelta::secs(20);
+
 /// After this many unanswered requests in a row, the other origin is asked too.
 const SILENT_AFTER: u8 = 2;
 /// A withdrawal of consent is sent to a tracker this many times, unless it is answered.
@@ -53,6 +56,7 @@ struct Entry {
     token: u64,
     next_announce: Instant,
     announced: Instant,
+    kept_alive: Instant,
     /// How often the tracker wants announcements.
     interval: TimeDelta,
     /// The room last announced there.
@@ -70,6 +74,7 @@ impl Entry {
             token,
             next_announce: Instant::LONG_AGO,
             announced: Instant::LONG_AGO,
+            kept_alive: Instant::LONG_AGO,
             interval: TimeDelta::secs(2),
             room: 0,
             defaulters: Vec::new(),
@@ -79,6 +84,17 @@ impl Entry {
 
     fn stop_announcing(&mut self) {
         (self.next_announce, self.room) = (Instant::NEVER, u16::MAX);
+    }
+
+    /// Whether to send something now that needs no answer, so that the tracker's requests to punch still pass our NAT.
+    /// It sends none of those to a viewer that has offered no room.
+    fn take_keepalive(&mut self, now: Instant) -> bool {
+        let is_offered = self.room > 0 && self.next_announce != Instant::NEVER;
+        let is_due = is_offered && now >= self.announced.max(self.kept_alive) + KEEPALIVE_INTERVAL;
+        if is_due {
+            self.kept_alive = now;
+        }
+        is_due
     }
 
     /// Whether its turn has come, or its idea of our `room` is far too low for our `upload_lanes`.
@@ -593,6 +609,9 @@ impl Registration {
             }
             let entry = self.entry(trackers, index);
             if !entry.is_announce_due(now, room, header.upload_lanes.unwrap_or(0)) {
+                if entry.take_keepalive(now) && !trackers.uses_tcp() {
+                    net.punch(trackers.servers[index].address);
+                }
                 continue;
             }
             // The answer puts the next announcement off. Without one, this is tried again soon.

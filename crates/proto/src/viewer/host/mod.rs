@@ -229,7 +229,7 @@ impl Host {
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
         self.uses_peers
-            && (may_contact(address, self.trackers.origin())
+            && (may_contact(address, self.trackers.located_origin())
                 || self.nat.private_address().is_some_and(|ours| is_on_link(address, ours)))
     }
 }

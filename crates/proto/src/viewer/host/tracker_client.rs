@@ -185,6 +185,12 @@ impl TrackerClient {
         }
     }
 
+    /// The second address of the server that we call at `ipv4` has turned out to be a translator's, as DNS64 makes up.
+    pub fn drop_ipv6_route(&mut self, ipv4: SocketAddr) {
+        self.ipv6_routes.retain(|&(known, _)| known != ipv4);
+        self.servers.iter_mut().filter(|it| it.address == ipv4).for_each(|it| it.ipv6 = None);
+    }
+
     /// The index of the tracker that we call for everything. It may be the active origin's own.
     pub fn current(&self) -> usize {
         if self.has_separate_tracker() { 0 } else { self.active() }
@@ -311,6 +317,12 @@ impl TrackerClient {
     /// The active origin's address.
     pub fn origin(&self) -> SocketAddr {
         self.servers[self.active()].address
+    }
+
+    /// The same, or the other origin's while the active one's name has not been found.
+    pub fn located_origin(&self) -> SocketAddr {
+        let passive = self.passive().filter(|_| self.origin().ip().is_unspecified());
+        self.servers[passive.unwrap_or(self.active())].address
     }
 
     pub fn is_origin(&self, address: SocketAddr) -> bool {
