@@ -38,7 +38,7 @@ demo-hls: web
 # The tests come last, and the browsers have the machine to themselves.
 test:
 	@scripts/setup.sh chromium engines ffmpeg firefox kotlin linters namespaces nginx players prometheus \
-		pebble recent-ffmpeg routers script-linters shaka-packager strace web windows
+		pebble recent-ffmpeg routers script-linters shaka-packager shaka-player strace web windows
 	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
 	$(MAKE) --assume-old=programs quick-cases
@@ -130,9 +130,15 @@ android: bindings
 	scripts/android.sh
 
 # Real ExoPlayer plays, under Robolectric.
-android-test: android
-	@scripts/setup.sh ffmpeg
+android-test: android browser-rig
+	@scripts/setup.sh shaka-packager
 	$(CARGO) test --workspace --locked --test processes -- --ignored android::
+	$(SEALED) node --test web/test/exoplayer.js
+
+# make compare-proxy [ROUNDS=3] [DURATION=180] [VIEWERS=16] [KILL=origin|swarm]: ExoPlayer alone, and through `watch --playlist`.
+.PHONY: compare-proxy
+compare-proxy: android browser-rig
+	$(SEALED) node web/test/compare-proxy.js
 
 # The Swift package, in target/swift. It needs a Mac.
 swift:
@@ -179,7 +185,7 @@ browser-rig: web
 # Each file of tests runs a few browsers, which take up to five cores.
 BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 15 ? 3 : cores / 5)))
 browser-test: browser-rig
-	@scripts/setup.sh engines firefox pebble players prometheus routers shaka-packager
+	@scripts/setup.sh engines firefox pebble players prometheus routers shaka-packager shaka-player
 	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) web/test/*.test.js
 
 # Real OBS stops and starts while tabs watch.
@@ -238,6 +244,12 @@ compare-hls: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/hls/compare.js segments
 	$(SEALED) node web/bench/hls/compare.js parts
+
+# The same for Shaka Player, alone and with our loader.
+.PHONY: compare-shaka
+compare-shaka: browser-rig
+	@scripts/setup.sh shaka-player
+	SYSTEMS="shaka-alone shaka-swarmcast" $(SEALED) node web/bench/hls/compare.js segments
 
 # make receive-cost [KBPS=6000]: the cores that a browser takes beyond a plain player's, if it forwards nothing.
 .PHONY: receive-cost

@@ -9,10 +9,12 @@ It calls a playlist stuck if one load finds it unchanged 3.5 target durations af
 | Option | Verdict |
 |---|---|
 | The helper prepares the player again | Built, since a long pause needs it anyway. Alone it would show an error every few seconds, and help no app that gives our address to its own player. |
-| The playlist grows by `EXT-X-GAP` entries | Not built. ffmpeg 5 and VLC share these playlists and do not know the tag, so each player would need its own numbering. Gaps of real length would add the break to the delay. It is the only way through a cache, so `--hls` needs it. |
+| The playlist grows by `EXT-X-GAP` entries | Not built. ffmpeg 5 and VLC share these playlists and do not know the tag, so each player would need its own numbering. Gaps of real length would add the break to the delay. It is the only way through a cache, so `--hls` needs it, and that is still a known issue: its segments' numbers are to be signed, and nothing is signed in a break. |
 | **Hold the request, and send a blank line every 5 s** | **Chosen.** The timeout is for each read, and a playlist that is never repeated is never stuck. It changes no playlist. |
 
 Browsers' players time the whole request, and ffmpeg and VLC already wait, so they are served as before. AVPlayer is held like ExoPlayer, and has not been tried either way.
+
+Release 0.6 failed in our reruns too, on the local address after 37 s of waiting and in a break of 25 s. It survived one break of 10 s there, and none on `--hls`.
 
 **Measured,** with real ExoPlayer under Robolectric and nothing decoded: a bare player and the example each waited 45 s for kick-off and 45 s at half-time, with no error. After a pause of 90 s the example met `BEHIND_LIVE_WINDOW`, and the helper brought it back.
 

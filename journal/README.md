@@ -1215,6 +1215,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4800. One budget, and no shares](4800-one-budget-and-no-shares.md)
 - [4801. A permit at the edge](4801-a-permit-at-the-edge.md)
 - [4850. An Android library with no Android](4850-an-android-library.md)
+- [4851. Narrow paths, and translators](4851-narrow-paths-and-translators.md)
+- [4852. One loader for pages and apps](4852-one-loader-for-pages-and-apps.md)
 - [4900. The shipped servers on many machines](4900-the-shipped-servers-on-many-machines.md)
 
 <!-- End of the list. -->

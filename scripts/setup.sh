@@ -2,7 +2,7 @@
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
 # android, c++, chromium, cross, docs, emulators, engines, faketime, kotlin,
 # ffmpeg, firefox, hls-players, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
-# recent-ffmpeg, routers, script-linters, shaka-packager, strace, varnish, web, windows.
+# recent-ffmpeg, routers, script-linters, shaka-packager, shaka-player, strace, varnish, web, windows.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -142,7 +142,7 @@ if wants emulators; then
     [[ -e /usr/arm-linux-gnueabihf/lib/libc.so.6 ]] || packages+=(libc6-armhf-cross)
 fi
 if wants docs && ! has python3; then packages+=(python3); fi
-if (wants web || wants script-linters || wants hls-players) && ! has npm; then packages+=(nodejs npm); fi
+if (wants web || wants script-linters || wants hls-players || wants shaka-player) && ! has npm; then packages+=(nodejs npm); fi
 if wants namespaces; then
     for tool in ip:iproute2 python3:python3 openssl:openssl; do
         PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")
@@ -190,7 +190,7 @@ if wants shaka-packager && [[ ! -x target/tools/packager ]]; then
     rm -r target/tools/python
 fi
 
-if wants hls-players && [[ ! -f target/tools/shaka-player.js ]]; then
+if (wants hls-players || wants shaka-player) && [[ ! -f target/tools/shaka-player.js ]]; then
     echo "Installing Shaka Player with npm, in target/tools."
     npm install --silent --no-audit --no-fund --prefix target/tools/npm shaka-player@5.3.8
     cp target/tools/npm/node_modules/shaka-player/dist/shaka-player.compiled.js target/tools/shaka-player.js

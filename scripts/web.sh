@@ -52,6 +52,7 @@ bindgen=${CARGO_TARGET_DIR:-target}/tool/examples/bindgen
 {
     module wasm-portable "" web/core/portable swarmcast_web --package swarmcast-web
     module wasm-portable "" web/core/opening examples/opening --package swarmcast-opening --example opening
+    module wasm-portable "" web/core/loader examples/loader --package swarmcast-loader --example loader
 } &
 module wasm "$simd" web/core swarmcast_web --package swarmcast-web
 wait $!

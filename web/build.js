@@ -78,6 +78,7 @@ for (const name of ["LICENSE-MIT", "LICENSE-APACHE"]) copyFileSync(`../${name}`,
 copyFileSync("core/core_bg.wasm", "dist/swarmcast.wasm");
 copyFileSync("core/portable/core_bg.wasm", "dist/swarmcast-portable.wasm");
 copyFileSync("core/opening/core_bg.wasm", "dist/swarmcast-opening.wasm");
+copyFileSync("core/loader/core_bg.wasm", "dist/swarmcast-loader.wasm");
 const inline = { entryPoints: ["src/inline.js"], banner: {}, minify: true, write: false };
 const [{ text: headStart }] = (await build({ ...common, ...inline })).outputFiles;
 const page = readFileSync("index.html", "utf8");

@@ -11,7 +11,7 @@ const lines = (command, args) =>
 
 function crateFolders() {
   const target = "wasm32-unknown-unknown";
-  const tree = `tree -q -p swarmcast-web --target ${target} -e normal,no-proc-macro --prefix none`;
+  const tree = `tree -q -p swarmcast-web -p swarmcast-loader --target ${target} -e normal,no-proc-macro --prefix none`;
   const linked = new Set(lines("cargo", tree.split(" ")).map((it) => it.split(" ", 2).join(" ")));
   const metadata = `metadata -q --format-version 1 --filter-platform ${target}`;
   return JSON.parse(lines("cargo", metadata.split(" "))[0])

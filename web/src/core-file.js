@@ -7,6 +7,8 @@ export const readCore = (hasSimd) =>
 
 export const readOpening = () => fetch(new URL("swarmcast-opening.wasm", SCRIPT));
 
+export const readLoader = () => fetch(new URL("swarmcast-loader.wasm", SCRIPT));
+
 /** A browser remembers that an import has failed, so each further attempt has another address. */
 function importer(name) {
   let imports = 0;

@@ -10,6 +10,8 @@ export async function readCore(hasSimd) {
 
 export const readOpening = async () => unzipped(await import("../core/opening/core_bg.wasm.gz"));
 
+export const readLoader = async () => (await import("../core/loader/core_bg.wasm")).default;
+
 /** Base64 compresses badly, so the compressing was done first. */
 function unzipped({ default: gzipped }) {
   const stream = new Blob([gzipped]).stream().pipeThrough(new DecompressionStream("gzip"));

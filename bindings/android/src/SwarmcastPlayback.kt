@@ -7,7 +7,6 @@ import android.net.NetworkCapabilities
 import android.os.Handler
 import androidx.media3.common.MediaItem
 import androidx.media3.common.MimeTypes
-import androidx.media3.common.PlaybackException
 import androidx.media3.common.Player
 import java.io.Closeable
 import java.util.concurrent.Executors
@@ -17,7 +16,7 @@ import java.util.concurrent.Executors
  * again after a failed load. Make it and close it on the player's thread.
  *
  * @param options Its `metered` is replaced by what the system says.
- * @param item Your DRM settings and metadata. Its address is replaced.
+ * @param item Your DRM settings and metadata. Media3 keeps the first only beside an address, which is replaced.
  * @param onState Is called on the player's thread.
  */
 class SwarmcastPlayback @JvmOverloads constructor(
@@ -50,16 +49,13 @@ class SwarmcastPlayback @JvmOverloads constructor(
         }
     }
 
-    private val playerListener = object : Player.Listener {
-        override fun onPlayerError(error: PlaybackException) {
-            if (mayPass(error)) later(RETRY_MS) { if (player.playerError === error && !isOver) prepare() }
-        }
-    }
+    private val recovery = PlayerRecovery(player) { !isClosed && !isOver }
 
-    private val isOver get() = state is ViewerState.Ended || state is ViewerState.Failed
+    /** With a playlist, the CDN goes on without the swarm. */
+    private val isOver get() = options.playlist == null && (state is ViewerState.Ended || state is ViewerState.Failed)
 
     init {
-        player.addListener(playerListener)
+        player.addListener(recovery)
         connectivity.registerDefaultNetworkCallback(networkListener)
         start()
     }
@@ -69,7 +65,7 @@ class SwarmcastPlayback @JvmOverloads constructor(
         if (isClosed) return
         isClosed = true
         connectivity.unregisterNetworkCallback(networkListener)
-        player.removeListener(playerListener)
+        player.removeListener(recovery)
         player.stop()
         val leaving = viewer.also { viewer = null }
         background.execute { leaving?.close() }
@@ -93,11 +89,6 @@ class SwarmcastPlayback @JvmOverloads constructor(
         // The network may have changed while it was starting.
         started.networkChanged(connectivity.isActiveNetworkMetered)
         player.setMediaItem(item.buildUpon().setUri(started.hlsUrl()).setMimeType(MimeTypes.APPLICATION_M3U8).build())
-        prepare()
-    }
-
-    private fun prepare() {
-        player.seekToDefaultPosition()
         player.prepare()
     }
 
@@ -113,8 +104,5 @@ class SwarmcastPlayback @JvmOverloads constructor(
 
     private companion object {
         const val RETRY_MS = 1_000L
-
-        /** Media3 numbers its errors by kind: 1000s for timeouts and the live window, 2000s for loads, and 3000s for parsing. */
-        fun mayPass(error: PlaybackException) = error.errorCode in 1000 until 4000
     }
 }

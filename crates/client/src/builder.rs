@@ -5,9 +5,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_node::LEAST_UPLOAD_LIMIT;
 
+use crate::local_server::Serving;
 use crate::outputs::Callbacks;
 use crate::session::Settings;
-use crate::{Client, Error, PlayerCommand, Quality, Rate, State};
+use crate::{Client, Error, PlayerCommand, Quality, Rate, Site, State};
 
 /// How much a client may send to other viewers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,12 +37,21 @@ pub struct Builder {
     link: String,
     settings: Settings,
     http: Option<SocketAddr>,
+    site: Option<Site>,
+    origins: Vec<String>,
     callbacks: Callbacks,
 }
 
 impl Builder {
     pub(crate) fn new(link: String) -> Self {
-        Self { link, settings: Settings::default(), http: None, callbacks: Callbacks::default() }
+        Self {
+            link,
+            settings: Settings::default(),
+            http: None,
+            site: None,
+            origins: Vec::new(),
+            callbacks: Callbacks::default(),
+        }
     }
 
     /// How much it may send. The default is [`Upload::Auto`].
@@ -108,6 +118,23 @@ impl Builder {
         self
     }
 
+    /// Makes [`Client::hls_url`] a proxy, on loopback, for the broadcaster's own HLS. The link must be of an origin that follows that.
+    ///
+    /// The player keeps its own quality, DRM and advertisements. Each segment comes from the swarm if that is in time,
+    /// and else from the CDN. So nothing that befalls the swarm stops the client: it runs until it is stopped.
+    /// It stays out of the swarm while it may not use peers, or may not upload on a metered connection.
+    pub fn playlist(mut self, site: Site) -> Self {
+        self.site = Some(site);
+        self.http.get_or_insert((Ipv4Addr::LOCALHOST, 0).into());
+        self
+    }
+
+    /// Lets the pages of this web origin, such as `https://example.org`, read what it serves. The default is that none may.
+    pub fn allow_origin(mut self, origin: impl Into<String>) -> Self {
+        self.origins.push(origin.into());
+        self
+    }
+
     /// Calls `write` with each piece of the stream, in order, from a keyframe on. An error from it
     /// stops the client.
     ///
@@ -142,11 +169,13 @@ impl Builder {
     ///
     /// # Errors
     ///
-    /// [`Error::InvalidLink`] and [`Error::UploadLimitTooLow`] for a bad setting, and
+    /// [`Error::InvalidLink`], [`Error::InvalidSite`] and [`Error::UploadLimitTooLow`] for a bad setting, and
     /// [`Error::Network`], [`Error::Serve`] or [`Error::Thread`] if this machine is not ready.
     pub fn start(self) -> Result<Client, Error> {
         self.settings.upload.checked()?;
-        Client::start(self.link.trim().parse()?, self.settings, self.http, self.callbacks)
+        let serving =
+            self.http.map(|address| Serving { address, site: self.site, origins: self.origins });
+        Client::start(self.link.trim().parse()?, self.settings, serving, self.callbacks)
     }
 }
 
@@ -155,7 +184,7 @@ mod tests {
     use std::net::{TcpListener, UdpSocket};
 
     use super::*;
-    use crate::BootstrapError;
+    use crate::{BootstrapError, SiteError};
 
     fn builder() -> Builder {
         Client::builder(format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32)))
@@ -172,5 +201,10 @@ mod tests {
         assert!(matches!(taken, Err(Error::Network(BootstrapError::Listen { .. }))));
         let taken = builder().serve(tcp.local_addr().unwrap()).start();
         assert!(matches!(taken, Err(Error::Serve { .. })));
+        let site = || Site::new("http://127.0.0.1:9/master.m3u8");
+        let open = builder().playlist(site()).serve((Ipv4Addr::UNSPECIFIED, 0).into()).start();
+        assert!(matches!(open, Err(Error::InvalidSite(SiteError::NotLoopback))));
+        let file = builder().playlist(Site::new("master.m3u8")).start();
+        assert!(matches!(file, Err(Error::InvalidSite(SiteError::Playlist))));
     }
 }

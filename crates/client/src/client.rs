@@ -1,6 +1,5 @@
 //! The handle to a running viewer.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
@@ -8,7 +7,7 @@ use std::time::Duration;
 
 use swarmcast_proto::StreamUrl;
 
-use crate::local_server::LocalServer;
+use crate::local_server::{LocalServer, Serving};
 use crate::outputs::{Callbacks, Ending, Gate, Outputs};
 use crate::session::Settings;
 use crate::worker::{Command, Shared, Worker};
@@ -21,7 +20,8 @@ pub struct Client {
     commands: Sender<Command>,
     shared: Arc<Shared>,
     gate: Arc<Gate>,
-    http: Option<SocketAddr>,
+    hls_url: Option<String>,
+    stream_url: Option<String>,
     thread: Option<JoinHandle<Ending>>,
 }
 
@@ -34,29 +34,31 @@ impl Client {
     pub(crate) fn start(
         link: StreamUrl,
         settings: Settings,
-        http: Option<SocketAddr>,
+        serving: Option<Serving>,
         callbacks: Callbacks,
     ) -> Result<Self, Error> {
-        let server = http.map(LocalServer::start).transpose()?;
-        let http = server.as_ref().map(LocalServer::address);
+        let server = serving.map(LocalServer::start).transpose()?;
+        let hls_url = server.as_ref().map(LocalServer::hls_url);
+        let stream_url = server.as_ref().and_then(LocalServer::stream_url);
         let (shared, (commands, inbox)) = (Arc::new(Shared::default()), mpsc::channel());
         let outputs = Outputs::start(callbacks, server)?;
         let gate = outputs.gate.clone();
         let worker = Worker::new(link, settings, outputs, shared.clone())?;
         let thread = thread::Builder::new().name("swarmcast".into());
         let thread = thread.spawn(move || worker.run(&inbox)).map_err(Error::Thread)?;
-        Ok(Self { commands, shared, gate, http, thread: Some(thread) })
+        Ok(Self { commands, shared, gate, hls_url, stream_url, thread: Some(thread) })
     }
 
     /// The address of an HLS playlist, if it [serves](Builder::serve_locally) one. It stays the same
     /// for the client's life, and a request for it waits until there is video.
     pub fn hls_url(&self) -> Option<String> {
-        self.http.map(|address| format!("http://{address}/stream.m3u8"))
+        self.hls_url.clone()
     }
 
     /// The address of the stream as one endless response, which has seconds less delay than HLS.
+    /// With a [playlist](Builder::playlist) there is none.
     pub fn stream_url(&self) -> Option<String> {
-        self.http.map(|address| format!("http://{address}/stream.ts"))
+        self.stream_url.clone()
     }
 
     /// How it stood a moment ago.

@@ -12,7 +12,7 @@ mod stats;
 mod worker;
 
 pub use swarmcast_node::bootstrap::BootstrapError;
-pub use swarmcast_node::player::PlayerCommand;
+pub use swarmcast_node::player::{PlayerCommand, Site, SiteError, Standing};
 pub use swarmcast_proto::wire::{Nat, Reach};
 pub use swarmcast_proto::{Rate, Refusal, Rendition, State, StreamUrlError};
 

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
 use swarmcast_node::clock;
-use swarmcast_node::player::{self, Cause, Format, Outcome, Queue, Sink};
+use swarmcast_node::player::{self, Cause, Format, Outcome, Proxy, Queue, Sink};
 use swarmcast_proto::Instant;
 
 use crate::local_server::LocalServer;
@@ -107,6 +107,10 @@ impl Outputs {
         self.server.iter().for_each(|server| server.push(&command));
         self.writer.iter_mut().for_each(|(queue, _)| _ = queue.push(command.clone()));
         self.gate.call(|| self.callbacks.command.as_mut().map(|handle| handle(command)));
+    }
+
+    pub fn proxy(&self) -> Option<&Proxy> {
+        self.server.as_ref()?.proxy()
     }
 
     pub fn notify(&mut self, state: State) {

@@ -60,6 +60,16 @@ impl Settings {
         self.uses_udp && self.uses_peers && !self.has_narrow_path
     }
 
+    fn saves_data(&self) -> bool {
+        self.is_metered && !self.uploads_when_metered
+    }
+
+    /// Whether a proxy gains by the swarm. What that brings in vain would be paid for, and with no peers it only moves the
+    /// load from the CDN to the origin.
+    pub fn suits_a_proxy(&self) -> bool {
+        self.sends_udp() && !self.saves_data()
+    }
+
     /// Asks the router to forward a port to `local`, if that is allowed and could help.
     fn map_port(&self, local: SocketAddr, origin: SocketAddr) -> Option<PortMap> {
         // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
@@ -74,9 +84,7 @@ impl Settings {
 
     /// What the viewer may forward through `socket`.
     fn forwarding(&self, socket: &Throttled<Udp>) -> Option<Rate> {
-        let is_off = self.upload == Upload::Off
-            || !self.uses_peers
-            || (self.is_metered && !self.uploads_when_metered);
+        let is_off = self.upload == Upload::Off || !self.uses_peers || self.saves_data();
         if is_off { Some(Rate::ZERO) } else { socket.rate() }
     }
 }

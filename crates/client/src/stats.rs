@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{OffAir, Reach, State};
+use crate::{OffAir, Reach, Standing, State};
 
 /// A snapshot of a [`Client`](crate::Client). The counts run from its start.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,8 @@ pub struct Stats {
     pub children: usize,
     /// How others can reach it, once that is known.
     pub reach: Option<Reach>,
+    /// With a [playlist](crate::Builder::playlist), where the player's video has come from.
+    pub proxy: Option<Standing>,
 }
 
 impl Default for Stats {
@@ -52,6 +54,7 @@ impl Default for Stats {
             parents: 0,
             children: 0,
             reach: None,
+            proxy: None,
         }
     }
 }

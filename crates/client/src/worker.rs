@@ -52,6 +52,8 @@ pub(crate) struct Worker {
     shared: Finishing,
     next_network_check: Instant,
     next_stats: Instant,
+    /// When to ask a proxy again whether it wants the swarm.
+    next_review: Instant,
 }
 
 /// What outlasts a session.
@@ -63,8 +65,8 @@ struct Playback {
     expected: Option<GenerationId>,
     /// Its byte counts are those of the sessions that have ended.
     stats: Stats,
-    /// The stream has turned out to be the files of an HLS playlist.
-    is_not_video: bool,
+    /// The stream has turned out to be the files of an HLS playlist and there is no proxy for them, or the reverse.
+    is_of_wrong_kind: bool,
 }
 
 /// Says that the thread has finished, even if it panics.
@@ -84,33 +86,38 @@ impl Worker {
         outputs: Outputs,
         shared: Arc<Shared>,
     ) -> Result<Self, Error> {
-        let session = Session::open(&link, settings)?;
-        *shared.waker.lock() = Some(session.waker());
+        // A proxy joins only once its player has a picture.
+        let has_proxy = outputs.proxy().is_some();
+        let session = (!has_proxy).then(|| Session::open(&link, settings)).transpose()?;
+        *shared.waker.lock() = session.as_ref().map(Session::waker);
         Ok(Self {
             off_air: OffAirWatch::new(&link),
             link,
             settings,
-            session: Some(session),
+            session,
             is_suspended: false,
             playback: Playback {
                 outputs,
                 played: Played::default(),
                 expected: None,
                 stats: Stats::default(),
-                is_not_video: false,
+                is_of_wrong_kind: false,
             },
             shared: Finishing(shared),
             next_network_check: clock::now() + NETWORK_CHECK_INTERVAL,
             next_stats: clock::now(),
+            next_review: if has_proxy { clock::now() } else { Instant::NEVER },
         })
     }
 
     pub fn run(mut self, commands: &Receiver<Command>) -> Ending {
-        while !self.playback.is_over() {
+        let has_proxy = self.playback.outputs.proxy().is_some();
+        while has_proxy || !self.playback.is_over() {
+            let next_turn = self.next_network_check.min(self.next_review);
             let command = match &self.session {
                 Some(_) => commands.try_recv().ok(),
                 None if self.is_suspended => Some(commands.recv().unwrap_or(Command::Stop)),
-                None => commands.recv_timeout(clock::until(self.next_network_check)).ok(),
+                None => commands.recv_timeout(clock::until(next_turn)).ok(),
             };
             match command {
                 None => self.turn(),
@@ -144,8 +151,9 @@ impl Worker {
         self.close_session();
         let state = self.playback.stats.state;
         self.playback.outputs.finish(match state {
+            _ if has_proxy => Ok(()),
             State::Refused(why) if state.remedy().is_some() => Err(Error::Refused(why)),
-            _ if self.playback.is_not_video => Err(Error::NotVideo),
+            _ if self.playback.is_of_wrong_kind => Err(Error::NotVideo),
             _ => Ok(()),
         })
     }
@@ -157,9 +165,15 @@ impl Worker {
 
     fn turn(&mut self) {
         let now = clock::now();
+        if now >= self.next_review {
+            self.next_review = now + STATS_INTERVAL;
+            self.follow_proxy(now);
+        }
         if now >= self.next_network_check {
             self.next_network_check = now + NETWORK_CHECK_INTERVAL;
-            self.follow_network();
+            if self.playback.stats.proxy.is_none_or(|it| it.rendition.is_some()) {
+                self.follow_network();
+            }
         }
         let Some(session) = &mut self.session else { return };
         if now >= self.next_stats {
@@ -190,6 +204,25 @@ impl Worker {
         }
     }
 
+    /// Joins, leaves or changes rendition, as the proxy wants.
+    fn follow_proxy(&mut self, now: Instant) {
+        let Some(proxy) = self.playback.outputs.proxy() else { return };
+        let is_allowed = self.settings.suits_a_proxy() && !self.playback.is_over();
+        let received = self.shared.0.stats.lock().received_bytes;
+        let mut standing = proxy.review(is_allowed, received);
+        standing.has_mismatched |= self.playback.is_of_wrong_kind;
+        let was_in =
+            self.playback.stats.proxy.replace(standing).and_then(|it| it.rendition).is_some();
+        self.shared.0.stats.lock().proxy = Some(standing);
+        match standing.rendition {
+            Some(id) => {
+                self.apply(Settings { quality: Quality::Id(id), ..self.settings });
+                self.next_network_check = if was_in { self.next_network_check } else { now };
+            }
+            None => self.interrupt(),
+        }
+    }
+
     /// A new network has its own NAT, router, uplink and perhaps version of IP, so all that a session
     /// has learned is void there. One that merely goes away for a while keeps its session.
     fn follow_network(&mut self) {
@@ -216,9 +249,11 @@ impl Worker {
         }
     }
 
-    /// Ends the session, when another is to follow.
+    /// Ends the session. Another may follow, unless the last state says why not.
     fn interrupt(&mut self) {
-        self.playback.handle(Event::State(State::Connecting), clock::now());
+        if !self.playback.is_over() {
+            self.playback.handle(Event::State(State::Connecting), clock::now());
+        }
         self.close_session();
     }
 
@@ -237,7 +272,7 @@ impl Playback {
         let state = self.stats.state;
         state == State::Ended
             || state.remedy().is_some()
-            || self.is_not_video
+            || self.is_of_wrong_kind
             || self.outputs.has_failed()
     }
 
@@ -263,10 +298,10 @@ impl Playback {
 
     fn play(&mut self, command: PlayerCommand, now: Instant) {
         if let PlayerCommand::Play { generation, .. } = &command {
-            self.is_not_video |=
-                generation.manifest().keyframe && is_object_stream(generation.bytes());
+            self.is_of_wrong_kind |= generation.manifest().keyframe
+                && is_object_stream(generation.bytes()) != self.outputs.proxy().is_some();
         }
-        if self.is_not_video {
+        if self.is_of_wrong_kind {
             return self.handle(Event::State(State::Connecting), now);
         }
         match command {

@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use swarmcast_client::{Client, Error, Quality, Rate, Upload};
+use swarmcast_client::{Builder, Client, Error, Quality, Rate, Site, Upload};
 
 pub use self::status::{OffAirCause, ViewerState, ViewerStats};
 
@@ -32,6 +32,34 @@ pub struct ViewerOptions {
     /// The highest rendition to choose, in kbit/s. If none is so low, it plays the lowest.
     #[uniffi(default = None)]
     pub max_bitrate_kbps: Option<u32>,
+    /// The broadcaster's own HLS, if the link is of an origin that follows it. The viewer is then a proxy for that, and the
+    /// player keeps its own quality, DRM and advertisements. The picture goes on in every state.
+    #[uniffi(default = None)]
+    pub playlist: Option<Playlist>,
+}
+
+/// A broadcaster's own HLS.
+#[derive(uniffi::Record)]
+pub struct Playlist {
+    /// The address that this viewer's player would have been given.
+    pub url: String,
+    /// Hosts that all have the same video at the same path. A host's name may begin with a star and a dot.
+    #[uniffi(default = [])]
+    pub mirrors: Vec<String>,
+    /// The folder, as this viewer's addresses have it, that the origin's playlist is in. The default is that of `url`.
+    #[uniffi(default = None)]
+    pub media_root: Option<String>,
+    /// A segment's path alone decides its video. Never set it if a query can choose an advertisement.
+    #[uniffi(default = false)]
+    pub ignore_query: bool,
+}
+
+impl From<Playlist> for Site {
+    fn from(Playlist { url, mirrors, media_root, ignore_query }: Playlist) -> Self {
+        let mut site = Self::new(url);
+        (site.mirrors, site.media_root, site.ignore_query) = (mirrors, media_root, ignore_query);
+        site
+    }
 }
 
 /// Why a viewer could not start. The message can be shown to the user.
@@ -53,7 +81,7 @@ impl From<Error> for SwarmcastError {
     fn from(error: Error) -> Self {
         match error {
             Error::InvalidLink(_) => Self::InvalidLink(error),
-            Error::UploadLimitTooLow => Self::InvalidOption(error),
+            Error::UploadLimitTooLow | Error::InvalidSite(_) => Self::InvalidOption(error),
             _ => Self::Network(error),
         }
     }
@@ -88,7 +116,12 @@ impl Viewer {
     ) -> Result<Self, SwarmcastError> {
         let (failure, tell) = (Arc::<OnceLock<String>>::default(), telling(listener));
         let (noted, tell_failure) = (failure.clone(), tell.clone());
-        let client = Client::builder(link)
+        let builder = options
+            .playlist
+            .map(Site::from)
+            .into_iter()
+            .fold(Client::builder(link), Builder::playlist);
+        let client = builder
             .upload(upload(options.max_upload_kbps))
             .peers(options.peers)
             .quality(quality(options.max_bitrate_kbps))
@@ -117,6 +150,7 @@ impl Viewer {
     }
 
     /// The stream as one endless response. ExoPlayer and VLC can play it, with less delay than HLS.
+    /// With a playlist it is empty.
     pub fn stream_url(&self) -> String {
         self.stream_url.clone()
     }

@@ -75,11 +75,24 @@ pub struct ViewerStats {
     /// Why a match of `swarmcast serve` has no video, once its server has said.
     #[uniffi(default = None)]
     pub off_air: Option<OffAirCause>,
+    /// With a playlist, the bytes of media that the player was given from the swarm.
+    #[uniffi(default = 0)]
+    pub swarm_bytes: u64,
+    /// With a playlist, those that came from the CDN.
+    #[uniffi(default = 0)]
+    pub cdn_bytes: u64,
+    /// With a playlist, the link has been found to be for other video, so only the CDN is used.
+    #[uniffi(default = false)]
+    pub mismatch: bool,
 }
 
 impl From<Stats> for ViewerStats {
     fn from(stats: Stats) -> Self {
+        let proxy = stats.proxy.unwrap_or_default();
         Self {
+            swarm_bytes: proxy.from_swarm,
+            cdn_bytes: proxy.from_cdn,
+            mismatch: proxy.has_mismatched,
             state: stats.state.into(),
             delay_ms: stats.delay.map(|delay| delay.as_millis() as u32),
             received_bytes: stats.received_bytes,

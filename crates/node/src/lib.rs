@@ -29,6 +29,7 @@ pub mod tcp;
 pub mod text_file;
 mod throttle;
 mod udp;
+pub mod upstream;
 mod webrtc;
 
 pub use admission::Admission;

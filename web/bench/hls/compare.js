@@ -41,6 +41,8 @@ const SYSTEMS = {
     return { link: origin.link, config: workload.config };
   },
 };
+const USUAL = Object.keys(SYSTEMS);
+Object.assign(SYSTEMS, { "shaka-alone": SYSTEMS.alone, "shaka-swarmcast": SYSTEMS.swarmcast });
 
 const frames = loadClip(
   60 * Math.ceil((LEAD_S + SECONDS + 10) / 60),
@@ -77,7 +79,7 @@ async function run(name, network) {
 
 const rounded = (_, value) => (typeof value === "number" ? Number(value.toPrecision(4)) : value);
 for (let round = 1; round <= ROUNDS; round++) {
-  for (const name of process.env.SYSTEMS?.split(" ") ?? Object.keys(SYSTEMS)) {
+  for (const name of process.env.SYSTEMS?.split(" ") ?? USUAL) {
     const network = new Network();
     try {
       const result = { workload: process.argv[2], name, round, ...(await run(name, network)) };

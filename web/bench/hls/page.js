@@ -8,7 +8,11 @@ export async function buildPage(name, folder) {
   await build({
     entryPoints: { page: here(`../../bench/hls/${name}.js`) },
     outdir: folder,
-    alias: { "p2p-media-loader-core": here(`../../bench/${core}`) },
+    alias: {
+      "p2p-media-loader-core": here(`../../bench/${core}`),
+      "shaka-player": here("../../../target/tools/shaka-player.js"),
+      "our-loader": here("../../lib/hls.js"),
+    },
     format: "esm",
     bundle: true,
     splitting: true,

@@ -3,6 +3,11 @@ export interface HlsPlayer {
   loadSource(url: string): void;
 }
 
+/** What is needed of a `shaka.Player`. */
+export interface ShakaPlayer {
+  getNetworkingEngine(): unknown;
+}
+
 export interface SwarmOptions {
   /** The link that `swarmcast origin` prints, and writes to `DIR/link`. */
   link: string;
@@ -32,6 +37,8 @@ export interface SwarmOptions {
    * addresses have a query, such as a token, come from the CDN. Never set it if a query can choose an ad.
    */
   ignoreQuery?: boolean;
+  /** For Shaka Player, the `shaka` that you imported. The default is the global one. */
+  shaka?: any;
 }
 
 export interface SwarmStats {
@@ -67,5 +74,5 @@ export interface HlsSwarm {
   destroy(): void;
 }
 
-/** Has `hls` take live media from the swarm where it can. Call it at any time, even during play. */
-export function attachSwarm(hls: HlsPlayer, options: SwarmOptions): HlsSwarm;
+/** Has `player` take live media from the swarm where it can. Call it at any time, even during play. */
+export function attachSwarm(player: HlsPlayer | ShakaPlayer, options: SwarmOptions): HlsSwarm;

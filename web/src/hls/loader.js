@@ -1,45 +1,55 @@
 // The fragment loader that hls.js is given. It answers from the swarm where it can, and leaves the
 // rest, down to the missing end of a segment, to the loader that the site had before.
 
-import { mayBeOtherVideo } from "./names.js";
+import { Load } from "./load.js";
 
-/** How often a waiting request is reconsidered. */
-const REVIEW_MS = 40;
-/** A range from the CDN includes this much of what the swarm brought, to show that the two agree. */
-const OVERLAP_BYTES = 256;
-/** The CDN is asked for this much of an object that may be other video. See journals 632 and 820. */
-const CHECKED_BYTES = 1024;
-/** With less of an object than this, asking for only the rest is not worth a second kind of request. */
-const LEAST_USEFUL_BYTES = 8192;
-/** After a range has failed, none is asked for until this has passed. An outage looks just like a refusal. */
-const RANGE_REST_MS = 60_000;
-
-/** Whether a stretch of `CHECKED_BYTES` is mostly padding, which any two segments may have in common. */
-const isPadding = (bytes, start) =>
-  new Set(bytes.subarray(start, start + CHECKED_BYTES)).size < 128;
-
-/** Where the last stretch ends that is not. */
-function endOfCodedData(bytes) {
-  let end = bytes.length;
-  while (end >= 2 * CHECKED_BYTES && isPadding(bytes, end - CHECKED_BYTES)) end -= CHECKED_BYTES;
-  return end;
+/** What the loader needs to know of a request's `context`, or nothing if the swarm never has such. */
+function describe(hls, { url, frag, part, rangeStart, rangeEnd }) {
+  const playlist = hls.latestLevelDetails;
+  const isMedia = frag.sn !== "initSegment" && ["main", "audio"].includes(frag.type);
+  if (!playlist?.live || !isMedia) return undefined;
+  const [isMain, { start, duration }] = [frag.type === "main", part ?? frag];
+  return {
+    url: new URL(url, globalThis.document?.baseURI).href,
+    rangeStart: rangeStart ?? 0,
+    rangeEnd: rangeEnd ?? 0,
+    isMain,
+    track: frag.level,
+    timeline: frag.cc,
+    durationMs: 1000 * duration,
+    behindEdgeMs: 1000 * (playlist.edge - start - duration),
+    targetMs: 1000 * playlist.targetduration,
+    bandwidth: isMain ? Number(hls.levels[frag.level]?.attrs?.BANDWIDTH ?? 0) : 0,
+    couldRise: Boolean(hls.autoLevelEnabled) && frag.level < hls.maxAutoLevel,
+  };
 }
 
+function untilNeededMs(hls, { frag, part }) {
+  const video = hls.media;
+  if (!video || video.seeking) return 0;
+  // hls.js sometimes dates the newest parts a segment too early, and the buffer then knows better.
+  const buffered = (frag.type === "main" && hls.mainForwardBufferInfo?.len) || 0;
+  const ahead = Math.max((part ?? frag).start - video.currentTime, buffered);
+  return (1000 * ahead) / Math.max(video.playbackRate, 1);
+}
+
+const timingOf = ({ start, first, end }) => ({ latencyMs: first - start, transferMs: end - first });
+
 /** Dates a load that has just ended as though the CDN had taken this long. */
-function backdate(loading, latencyMs, transferMs) {
+function backdate(loading, { latencyMs, transferMs }) {
   loading.end = performance.now();
   loading.first = loading.end - transferMs;
   loading.start = loading.first - latencyMs;
 }
 
-/**
- * Returns a class for `config.fLoader`. `SiteLoader` is the one that it replaces, and `shared` is
- * what all its instances have in common: see `HlsSwarm`.
- */
-export function loaderClass(SiteLoader, shared) {
-  const { proof, scheduler, store, totals } = shared;
-  const { meter } = scheduler;
+function join(chunks) {
+  const whole = new Uint8Array(chunks.reduce((sum, it) => sum + it.length, 0));
+  chunks.reduce((offset, it) => (whole.set(it, offset), offset + it.length), 0);
+  return whole;
+}
 
+/** Returns a class for the `config.fLoader` of `hls`. `SiteLoader` is the one that it replaces. */
+export function loaderClass(SiteLoader, hls, engine) {
   return class SwarmcastLoader {
     context = null;
     #config;
@@ -48,10 +58,9 @@ export function loaderClass(SiteLoader, shared) {
     #hasAskedForWhole = false;
     /** For a range of it. */
     #ranged;
-    #timer;
     #policy;
     #callbacks;
-    #request;
+    #load;
 
     constructor(config) {
       [this.#config, this.#whole] = [config, new SiteLoader(config)];
@@ -60,24 +69,33 @@ export function loaderClass(SiteLoader, shared) {
 
     load(context, policy, callbacks) {
       [this.context, this.#policy, this.#callbacks] = [context, policy, callbacks];
-      this.#request = shared.describe(this.#config, context);
-      if (!this.#request) return this.#loadWhole();
-      this.stats.loading.start = performance.now();
-      // hls.js does not expect an answer before `load` has returned.
-      const isInStore = scheduler.find(this.#request)?.hasEnded;
-      if (isInStore) this.#timer = setTimeout(() => this.#review());
-      else this.#review();
+      // The player of an interstitial has a copy of the configuration.
+      const wanted = this.#config === hls.config ? describe(hls, context) : undefined;
+      if (wanted) engine.call((core) => core.assume(hls.bandwidthEstimate, hls.ttfbEstimate || 0));
+      this.#load = new Load(engine, wanted, {
+        untilNeededMs: () => {
+          // Time spent waiting is not the line's, and hls.js would step down for it.
+          this.stats.loading.start = performance.now();
+          return untilNeededMs(hls, context);
+        },
+        fetchWhole: (isEvidence) => this.#fetchWhole(isEvidence),
+        fetchRange: (start, end) => this.#fetchRange(start, end),
+        deliver: (bytes, timing) => this.#deliver(bytes, timing),
+      });
+      this.#load.start();
     }
 
     abort() {
-      this.#stopWaiting();
+      this.#load?.cancel();
+      this.#dropRange();
       if (this.#hasAskedForWhole) return this.#whole.abort();
       this.stats.aborted = true;
       this.#callbacks?.onAbort?.(this.stats, this.context, null);
     }
 
     destroy() {
-      this.#stopWaiting();
+      this.#load?.cancel();
+      this.#dropRange();
       this.#callbacks = undefined;
       this.#whole.destroy();
     }
@@ -90,45 +108,14 @@ export function loaderClass(SiteLoader, shared) {
       return this.#whole.getResponseHeader?.(name) ?? null;
     }
 
-    #stopWaiting() {
-      clearTimeout(this.#timer);
+    #dropRange() {
       this.#ranged?.destroy();
       this.#ranged = undefined;
-      shared.downloads.delete(this);
     }
 
-    #review() {
-      // Time spent waiting is not the line's, and hls.js would step down for it.
-      const now = (this.stats.loading.start = performance.now());
-      // The whole must come from the CDN anyway, so a wait would only drain the buffer.
-      if (!proof.covers(this.#request, now)) return this.#loadWhole({ isEvidence: true });
-      const hasRanges = now >= shared.rangesFrom;
-      if (scheduler.shouldWait(this.#request, now, hasRanges)) {
-        this.#timer = setTimeout(() => this.#review(), REVIEW_MS);
-        return;
-      }
-      const object = scheduler.find(this.#request);
-      const missing = object?.missing;
-      const held = object ? object.total - (missing.end - missing.start) : 0;
-      const isWhole = object && held === object.total;
-      const isDoubtful = object && this.#isDoubtful(object);
-      if (isWhole && !isDoubtful) this.#deliver(object.take(), held);
-      else if ((isWhole || held >= LEAST_USEFUL_BYTES) && hasRanges)
-        this.#loadRest(object, held, isDoubtful);
-      else this.#loadWhole();
-    }
-
-    #isDoubtful(object) {
-      return (
-        mayBeOtherVideo(object.name, this.context.url) ||
-        scheduler.mayBeOtherMatch(this.#request) ||
-        scheduler.mayBeEarlier(object, this.#request)
-      );
-    }
-
-    #loadWhole({ isEvidence = false } = {}) {
-      const [measure, callbacks] = [this.#beginDownload(), { ...this.#callbacks }];
-      const chunks = [];
+    #fetchWhole(isEvidence) {
+      this.#dropRange();
+      const [callbacks, chunks] = [{ ...this.#callbacks }, []];
       const onData = (data) => isEvidence && chunks.push(new Uint8Array(data).slice());
       // A progressive player takes the bytes away before success.
       callbacks.onProgress &&= (stats, context, data, ...details) => {
@@ -137,85 +124,30 @@ export function loaderClass(SiteLoader, shared) {
       };
       const onSuccess = (response, stats, ...details) => {
         if (!callbacks.onProgress) onData(response.data);
-        if (isEvidence) proof.add(this.#request, chunks, performance.now());
-        const rate = measure(stats, stats.loaded);
-        const { start, first } = stats.loading;
-        if (rate) backdate(stats.loading, first - start, meter.transferMs(stats.loaded, rate));
-        if (this.#request) scheduler.onLoaded(this.#request);
+        const [timing, evidence] = [timingOf(stats.loading), isEvidence ? join(chunks) : undefined];
+        const transferMs = this.#load.onWhole(stats.loaded, timing, evidence);
+        backdate(stats.loading, { ...timing, transferMs });
         this.#callbacks.onSuccess(response, stats, ...details);
       };
       [this.#hasAskedForWhole, this.stats.loading.start] = [true, 0];
       this.#whole.load(this.context, this.#policy, { ...callbacks, onSuccess });
     }
 
-    #loadRest(object, held, isDoubtful) {
-      const isWhole = held === object.total;
-      const overlapBytes = Math.min(isDoubtful ? CHECKED_BYTES : OVERLAP_BYTES, held);
-      const beginning = object.bytes.subarray(0, object.missing.start);
-      const checked = isDoubtful ? endOfCodedData(beginning) : beginning.length;
-      const start = Math.max(checked - overlapBytes, 0);
-      const end = isWhole ? checked : Math.min(object.missing.end + overlapBytes, object.total);
-      const overlap = start > 0 ? start : end - overlapBytes;
-      if (isDoubtful && isPadding(object.bytes, overlap)) return this.#loadWhole();
-      // One byte more shows whether the CDN's begins alike, and is longer.
-      const isLengthOpen = isDoubtful && end === object.total && !this.context.rangeEnd;
-      const askedEnd = isLengthOpen ? end + 1 : end;
-      const [bytes, measure] = [object.take(), this.#beginDownload()];
-      const loadWhole = () => {
-        this.#stopWaiting();
-        this.#loadWhole();
-      };
-      // The CDN, or the site's rules for other origins, may not allow ranges.
-      const giveUpRanges = (restMs = RANGE_REST_MS) => {
-        shared.rangesFrom = performance.now() + restMs;
-        loadWhole();
-      };
-      const refuse = () => {
-        proof.onDifferent(object, this.#request);
-        loadWhole();
-      };
-      const onSuccess = ({ data }, stats) => {
-        const rest = new Uint8Array(data);
-        measure(stats, object.total);
-        const ours = bytes.subarray(overlap, overlap + overlapBytes);
-        const agrees = ours.every((byte, nth) => byte === rest[overlap - start + nth]);
-        if (rest.length > askedEnd - start) return giveUpRanges(Infinity);
-        if (!agrees || rest.length !== end - start) return refuse();
-        bytes.set(rest, start);
-        this.#deliver(bytes, object.total - rest.length);
-      };
-      const base = this.context.rangeStart ?? 0;
-      const range = { rangeStart: base + start, rangeEnd: base + askedEnd };
+    #fetchRange(rangeStart, rangeEnd) {
+      const load = this.#load;
       this.#ranged = new SiteLoader(this.#config);
-      this.#ranged.load({ ...this.context, ...range }, this.#policy, {
-        onSuccess,
-        // 416 says that the CDN's is shorter.
-        onError: ({ code } = {}) =>
-          (code === 416 ? refuse : code >= 500 ? loadWhole : giveUpRanges)(),
-        onTimeout: loadWhole,
+      this.#ranged.load({ ...this.context, rangeStart, rangeEnd }, this.#policy, {
+        onSuccess: ({ data }, stats) => load.onRange(new Uint8Array(data), timingOf(stats.loading)),
+        onError: ({ code } = {}) => load.onRangeFailed(code ?? 0),
+        onTimeout: () => load.onRangeFailed(),
       });
     }
 
-    /** Returns what to call when it ends, which returns the CDN's rate if it shows that. */
-    #beginDownload() {
-      const [request, swarmBytes] = [this.#request, store.receivedBytes];
-      if (request?.isMain) shared.downloads.set(this, { request, began: performance.now() });
-      return ({ loading, loaded }, objectBytes) => {
-        shared.downloads.delete(this);
-        totals.cdn += loaded;
-        // A short range is over before TCP has found its speed.
-        if (!request?.isMain || loaded < objectBytes / 2) return undefined;
-        const seconds = (request.media.duration * loaded) / objectBytes;
-        return meter.sample(loading, loaded, seconds, store.receivedBytes - swarmBytes);
-      };
-    }
-
-    #deliver(bytes, fromSwarm) {
+    #deliver(bytes, timing) {
       const { stats, context } = this;
-      totals.swarm += fromSwarm;
-      scheduler.onLoaded(this.#request);
-      backdate(stats.loading, meter.latencyMs, meter.transferMs(bytes.length));
-      Object.assign(stats, { loaded: bytes.length, total: bytes.length, bwEstimate: meter.rate });
+      backdate(stats.loading, timing);
+      const bwEstimate = (8000 * bytes.length) / Math.max(timing.transferMs, 0.001);
+      Object.assign(stats, { loaded: bytes.length, total: bytes.length, bwEstimate });
       // A progressive player has transferred the buffer by the time that it hears of success.
       const { onProgress, onSuccess } = this.#callbacks;
       onProgress?.(stats, context, bytes.buffer, null);

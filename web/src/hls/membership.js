@@ -1,7 +1,5 @@
 // Being in the swarm. This is all that the loader asks of the core, which is loaded only now.
 
-import { PieceReader } from "./pieces.js";
-
 /** The states of the core's that trying again will not change. */
 const FINAL = /^(ticket-|version-|bad-link)/;
 
@@ -10,24 +8,18 @@ export class Membership {
   #aborter = new AbortController();
   #swarm;
   #lastStats = { received: 0, forwarded: 0, parents: 0, children: 0 };
-  /** Each rendition's `BANDWIDTH`, once the origin has said. */
-  #ladder;
   #pinned;
   #maxUpload;
 
-  /** Begins to join, and fills `store`. `options` has `link`, `maxUpload`, `stun` and `workerUrl`. */
-  constructor(options, store) {
+  /** Begins to join, and feeds `engine`. `options` has `link`, `maxUpload`, `stun` and `workerUrl`. */
+  constructor(options, engine) {
     this.#maxUpload = options.maxUpload;
-    const reader = new PieceReader({
-      ladder: (bandwidths) => (this.#ladder = bandwidths),
-      root: (hash) => (store.rootHash = hash),
-      piece: (piece) => store.add(piece, performance.now()),
-    });
     const ignore = () => {};
     this.#join(options, {
       // The core hands over each verified generation as it is, unless the stream is MP4.
-      appendTs: (bytes, isKeyframe) => reader.push(bytes, isKeyframe),
-      skip: () => reader.skip(),
+      appendTs: (bytes, isKeyframe) =>
+        engine.call((core) => core.onGeneration(performance.now(), bytes, isKeyframe)),
+      skip: () => engine.call((core) => core.onSkip()),
       setState: (state) => (this.state = state),
       appendInit: ignore,
       appendChunk: ignore,
@@ -48,11 +40,7 @@ export class Membership {
     if (this.#swarm) this.#swarm.maxUpload = rate;
   }
 
-  /** Moves to the rendition with this `BANDWIDTH`. `guess` is the ladder as the player sees it. */
-  follow(bandwidth, guess) {
-    // Some packagers revise the figure, so the nearest is taken.
-    const distances = (this.#ladder ?? guess).map((it) => Math.abs(it - bandwidth));
-    const rendition = Math.max(distances.indexOf(Math.min(...distances)), 0);
+  follow(rendition) {
     if (this.#swarm && rendition !== this.#pinned) this.#swarm.pinned = rendition;
     this.#pinned = rendition;
   }

@@ -5,12 +5,13 @@ mod launch;
 mod mp4_recording;
 mod players;
 mod progress;
+mod proxy;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use parking_lot::Mutex;
 use swarmcast_client::{Builder, Client, Error, Quality, Rate, State, Upload};
 use swarmcast_proto::{StreamUrl, TimeDelta};
@@ -26,6 +27,7 @@ pub const EXAMPLE: &str = "\
 Examples:
   swarmcast watch LINK --player                opens mpv, VLC or ffplay
   swarmcast watch LINK --lan                   prints an address for a phone or TV
+  swarmcast watch LINK --playlist URL          a proxy for the broadcaster's own HLS
   swarmcast watch LINK --output - | ffplay -analyzeduration 1M -";
 
 /// How long players get to take what is queued when a signal cuts the broadcast short.
@@ -40,6 +42,8 @@ pub struct Args {
     link: StreamUrl,
     #[command(flatten)]
     players: players::Args,
+    #[command(flatten)]
+    proxy: proxy::Args,
     /// Which rendition to play: auto, best, lowest, the one nearest to a rate such as 1Mbit, or auto
     /// under a ceiling, such as max:3Mbit
     #[arg(long, value_name = "CHOICE", default_value = "auto", value_parser = parse_quality)]
@@ -74,14 +78,18 @@ enum Peers {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start();
+    if let Some(site) = args.proxy.site() {
+        ensure!(
+            args.quality == Quality::Auto,
+            "with --playlist the player chooses the quality; leave out --quality"
+        );
+        return proxy::run(args.players.serve_by(builder(args).playlist(site)), status);
+    }
     let players = Arc::new(Mutex::new(Players::start(&args.players)?));
     let stop = Stop::on_signals()?;
     let fed = players.clone();
     let client = builder(args).on_command(move |command| fed.lock().push(command));
-    let client = client.start().map_err(|error| match error {
-        Error::Network(error) => address::explain(error),
-        other => anyhow!("{other}"),
-    })?;
+    let client = client.start().map_err(explain)?;
     status.note(players.lock().directions());
 
     let mut progress = Progress::new(&args.link, args.peers != Peers::None);
@@ -106,6 +114,13 @@ pub fn run(args: &Args) -> Result<()> {
     let why = if ended { "The broadcast has ended" } else { "Stopped" };
     status.note(format!("{why}: {tally}, sent {}.", megabytes(stats.sent_bytes)));
     Ok(())
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    match error {
+        Error::Network(error) => address::explain(error),
+        other => anyhow!("{other}"),
+    }
 }
 
 fn builder(args: &Args) -> Builder {

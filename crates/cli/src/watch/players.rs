@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use swarmcast_client::Builder;
 use swarmcast_media::Format;
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, Access, HttpServer, PlayerCommand, Queue};
@@ -48,6 +49,14 @@ pub struct Args {
     /// Open the stream in a media player, and leave when that is closed
     #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "any")]
     player: Option<launch::Choice>,
+}
+
+impl Args {
+    /// Has a client serve as these ask, in place of [`Players`].
+    pub fn serve_by(&self, builder: Builder) -> Builder {
+        let builder = self.allowed_origins.iter().fold(builder, Builder::allow_origin);
+        self.http.into_iter().fold(builder, Builder::serve)
+    }
 }
 
 pub struct Players {

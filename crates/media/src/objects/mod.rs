@@ -1,9 +1,9 @@
 //! Named objects, such as the segments of an HLS stream, carried as one stream of bytes.
 //!
 //! The stream is a run of boxes with MP4's header. It is cut into generations and signed like any
-//! other, so the protocol knows nothing of names. `docs/spec/hls.md` gives the format, and the
-//! reader is `web/src/hls/pieces.js`. See journal 203.
+//! other, so the protocol knows nothing of names. `docs/spec/hls.md` gives the format. See journal 203.
 
+mod items;
 mod jumps;
 mod label;
 mod leads;
@@ -23,6 +23,7 @@ mod timeline;
 
 use std::time::Duration;
 
+pub use self::items::{Item, ItemReader, Piece};
 pub use self::jumps::{Jump, JumpKind};
 pub use self::label::Label;
 pub use self::listings::Listings;

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use swarmcast_proto::Instant;
 
-use super::{HEADING, LADDER, Object, PIECE};
-use crate::bytes::{take_prefixed, take_u32};
+use super::{HEADING, LADDER, Object, PIECE, Piece};
 use crate::mp4::boxes;
 
 /// An object that has not grown for this many keyframes, which are a second apart, has been abandoned.
@@ -31,13 +30,6 @@ pub(super) struct WholeObject {
 
 /// An object's digest and name.
 type Key = ([u8; 8], Vec<u8>);
-
-struct Piece<'a> {
-    key: Key,
-    total: usize,
-    offset: usize,
-    bytes: &'a [u8],
-}
 
 struct OpenObject {
     came: Instant,
@@ -73,15 +65,6 @@ pub fn is_object_stream(keyframe: &[u8]) -> bool {
     keyframe.get(4..8) == Some(LADDER)
 }
 
-impl<'a> Piece<'a> {
-    fn parse(body: &'a [u8]) -> Option<Self> {
-        let (&digest, mut bytes) = body.split_first_chunk()?;
-        let (total, offset) = (take_u32(&mut bytes)? as usize, take_u32(&mut bytes)? as usize);
-        let key = (digest, take_prefixed(&mut bytes, 1)?.into());
-        (total <= Object::MAX_BYTES).then_some(Self { key, total, offset, bytes })
-    }
-}
-
 impl ObjectReader {
     /// Whether the run that has this first `keyframe` goes on where ours stopped, and so should be
     /// pushed here. It does if it begins with one of our last objects, which then counts once.
@@ -91,7 +74,8 @@ impl ObjectReader {
         let start = before.map(|(_, body)| 8 + body.len()).sum::<usize>() + 8;
         let first = keyframe.get(start..).and_then(Piece::parse);
         self.repeatable = self.recent.clone().into();
-        is_object_stream(keyframe) && first.is_some_and(|it| self.recent.contains(&it.key))
+        is_object_stream(keyframe)
+            && first.is_some_and(|it| self.recent.contains(&(it.digest, it.name.into())))
     }
 
     /// Takes the next generation. After a gap, that must be a keyframe.
@@ -151,7 +135,9 @@ impl ObjectReader {
         Some(id)
     }
 
-    fn read_piece(&mut self, came: Instant, Piece { key, total, offset, bytes }: Piece) {
+    fn read_piece(&mut self, came: Instant, piece: Piece) {
+        let Piece { digest, name, total, offset, bytes } = piece;
+        let key: Key = (digest, name.into());
         let (init_id, heard_at) = (self.next_init_id.take(), self.keyframes);
         if offset == 0 && self.repeatable.extract_if(.., |it| *it == key).count() == 0 {
             self.recent.drain(..self.recent.len().saturating_sub(MAX_RECENT - 1));

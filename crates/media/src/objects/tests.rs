@@ -96,7 +96,7 @@ fn a_pause_does_not_end_in_a_burst() {
     assert!(pacer.poll(at(3_000))[0].bytes.len() < 51_000);
 }
 
-/// `web/test/hls-store.test.js` reads the same bytes.
+/// `crates/loader` reads the same bytes.
 #[test]
 fn a_keyframe_is_written_as_the_specification_shows() {
     let mut pacer = one_track();

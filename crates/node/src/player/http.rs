@@ -2,9 +2,9 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -16,7 +16,8 @@ use swarmcast_media::ts::{PACKET_BYTES, SYNC};
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
 use super::hls_feed::{HlsFeed, Poll};
-use super::request::{Method, Request, Resource, refuse};
+use super::listener::{Listener, MAX_CONNECTIONS};
+use super::request::{Method, Request, Resource};
 use super::sink::{wait_for_room, write_by};
 use super::user_agent::UserAgent;
 use super::variants::Variants;
@@ -24,8 +25,6 @@ use super::{Access, Cause, Outcome, PlayerCommand, Queue, Sink, queue};
 use crate::clock;
 use crate::hls::Segmenter;
 
-const MAX_CONNECTIONS: usize = 32;
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Left alone, the kernel would store megabytes of ageing video for a player that has stopped.
 const SEND_BUFFER_BYTES: usize = 128 << 10;
 /// A socket that has any room has a third of its buffer free, and so takes this much at once.
@@ -35,17 +34,18 @@ const MAX_RECENT: usize = 128;
 /// A player that asks for the playlist before there has been any video is kept waiting this long.
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
 const MPEG_TS: &str = "video/mp2t";
-const PLAYLIST: &str = "application/vnd.apple.mpegurl";
+pub(super) const PLAYLIST: &str = "application/vnd.apple.mpegurl";
 const FIRST_LINE: &str = "#EXTM3U\n";
 
 /// A running server. It stops listening when dropped.
-pub struct HttpServer(Arc<Shared>, Option<SocketAddr>);
+pub struct HttpServer(
+    Arc<Shared>,
+    #[expect(dead_code, reason = "it is held for its drop")] Listener,
+);
 
 struct Shared {
-    access: Access,
     audience: Mutex<Audience>,
     connections: Arc<AtomicUsize>,
-    is_dropped: AtomicBool,
     report: Box<dyn Fn(SocketAddr, Outcome) + Send + Sync>,
 }
 
@@ -95,15 +95,14 @@ impl HttpServer {
             ..Audience::default()
         };
         let shared = Arc::new(Shared {
-            access,
             audience: Mutex::new(audience),
             connections: Arc::default(),
-            is_dropped: AtomicBool::new(false),
             report: Box::new(report),
         });
-        let server = Self(shared.clone(), listener.local_addr().ok());
-        thread::spawn(move || accept(&listener, &shared));
-        server
+        let served = shared.clone();
+        let handle = move |stream, peer, request| serve(stream, peer, request, &served);
+        let listener = Listener::start(listener, access, shared.connections.clone(), handle);
+        Self(shared, listener)
     }
 
     /// Passes a command to every player, without blocking.
@@ -157,53 +156,17 @@ impl HttpServer {
 impl Drop for HttpServer {
     fn drop(&mut self) {
         self.close();
-        self.0.is_dropped.store(true, Ordering::Relaxed);
-        // A connection is the one portable way to end a blocking `accept`.
-        if let Some(mut address) = self.1 {
-            match address.ip() {
-                ip if !ip.is_unspecified() => {}
-                IpAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
-                IpAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
-            }
-            let _ = TcpStream::connect_timeout(&address, Duration::from_millis(200));
-        }
     }
 }
 
-fn accept(listener: &TcpListener, shared: &Arc<Shared>) {
-    while !shared.is_dropped.load(Ordering::Relaxed) {
-        let Ok((mut stream, peer)) = listener.accept() else {
-            // Out of descriptors, most likely; that passes.
-            thread::sleep(Duration::from_millis(100));
-            continue;
-        };
-        if !(shared.access.admits)(peer.ip()) {
-            let _ = refuse(&mut stream, "403 Forbidden");
-            continue;
-        }
-        if shared.connections.load(Ordering::Relaxed) >= MAX_CONNECTIONS {
-            let _ = refuse(&mut stream, "503 Service Unavailable");
-            continue;
-        }
-        shared.connections.fetch_add(1, Ordering::Relaxed);
-        let shared = shared.clone();
-        thread::spawn(move || {
-            // Players come and go as they please; no error here concerns anyone else.
-            let _ = serve(stream, peer, &shared);
-            shared.connections.fetch_sub(1, Ordering::Relaxed);
-        });
-    }
-}
-
-fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result<()> {
-    stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
-    stream.set_nodelay(true)?;
-    let request = match Request::read(&mut stream, &shared.access)? {
-        Ok(request) => request,
-        Err(status) => return refuse(&mut stream, status),
-    };
+fn serve(
+    mut stream: TcpStream,
+    peer: SocketAddr,
+    request: Request,
+    shared: &Shared,
+) -> io::Result<()> {
     match request.resource {
-        _ if request.method == Method::Options => request.answer_preflight(&mut stream),
+        Resource::Proxied(_) => request.fail(&mut stream, "404 Not Found"),
         Resource::Stream(format) => serve_stream(stream, &request, format, peer, shared),
         Resource::Playlist => serve_playlist(stream, &request, shared),
         Resource::Segment(number) => {

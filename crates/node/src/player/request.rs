@@ -14,6 +14,8 @@ use super::hls_feed::PlayerId;
 use super::user_agent::UserAgent;
 
 pub const MAX_REQUEST_BYTES: usize = 8 << 10;
+/// How a proxy's paths begin.
+pub const PROXIED: &str = "/via/";
 /// For the whole request, so that a trickle of bytes cannot hold a connection.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -28,6 +30,8 @@ pub struct Request {
     pub(super) method: Method,
     pub(super) knows_chunks: bool,
     pub(super) user_agent: UserAgent,
+    /// Those of its headers that a proxy may pass on, by their names in lower case.
+    pub(super) passed_on: Vec<(&'static str, String)>,
     /// The web origin that asks, which is one of those allowed.
     pub origin: Option<String>,
 }
@@ -37,6 +41,8 @@ pub enum Resource {
     Stream(Format),
     Playlist,
     Segment(u64),
+    /// What follows [`PROXIED`], with any query.
+    Proxied(String),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -52,6 +58,9 @@ type Status = &'static str;
 
 impl Resource {
     fn at(target: &str) -> Option<Self> {
+        if let Some(rest) = target.strip_prefix(PROXIED) {
+            return Some(Self::Proxied(rest.into()));
+        }
         match target.split('?').next()? {
             "/" | "/stream.ts" => Some(Self::Stream(Format::Ts)),
             "/stream.mp4" => Some(Self::Stream(Format::Mp4)),
@@ -131,7 +140,19 @@ impl Request {
             ["User-Agent", "Icy-MetaData", "Accept-Encoding"].map(|it| header(it).ok().flatten());
         let user_agent =
             UserAgent::new(name.unwrap_or_default(), icy.is_some(), encodings.unwrap_or_default());
-        Ok(Some(Self { resource, player, variant, method, knows_chunks, user_agent, origin }))
+        let with_value = |name| Some((name, header(name).ok()??.to_owned()));
+        let passed_on =
+            ["authorization", "range", "user-agent"].into_iter().filter_map(with_value).collect();
+        Ok(Some(Self {
+            resource,
+            player,
+            variant,
+            method,
+            knows_chunks,
+            user_agent,
+            passed_on,
+            origin,
+        }))
     }
 
     /// Whether a request for a playlist is at the top address.
@@ -171,13 +192,17 @@ impl Request {
         status: Status,
         headers: &str,
     ) -> io::Result<()> {
+        stream.write_all(format!("HTTP/1.1 {status}\r\n{}", self.end_of_head(headers)).as_bytes())
+    }
+
+    /// All of a reply's head but its first line.
+    pub(super) fn end_of_head(&self, headers: &str) -> String {
         let cors = self.origin.as_ref().map(|it| format!("Access-Control-Allow-Origin: {it}\r\n"));
-        let head = format!(
-            "HTTP/1.1 {status}\r\n{headers}{}Cross-Origin-Resource-Policy: same-origin\r\n\
+        format!(
+            "{headers}{}Cross-Origin-Resource-Policy: same-origin\r\n\
              Cache-Control: no-store\r\nConnection: close\r\n\r\n",
             cors.unwrap_or_default()
-        );
-        stream.write_all(head.as_bytes())
+        )
     }
 }
 

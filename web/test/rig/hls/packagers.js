@@ -54,3 +54,15 @@ export function lowLatency(host, folder, { seconds, listed = 10 }) {
   return host.spawn(process.execPath, args, { stdio: ["pipe", "ignore", "inherit"] });
 }
 lowLatency.servesPlaylists = true;
+
+/** Fragmented MP4 by Shaka Packager with Common Encryption, and sound apart. Its playlists name Widevine. */
+export function cenc(host, folder, { seconds }) {
+  const track = (name) =>
+    `in=/dev/stdin,stream=${name},init_segment=${name}/init.mp4,` +
+    `segment_template=${name}/$Number$.m4s,playlist_name=${name}/index.m3u8`;
+  const [id, key] = [1, 2].map(() => randomBytes(16).toString("hex"));
+  const command = `${track("video")} ${track("audio")} --segment_duration ${seconds} --io_block_size 4096
+    --enable_raw_key_encryption --keys key_id=${id}:key=${key} --clear_lead 0 --protection_scheme cenc
+    --protection_systems Widevine --hls_playlist_type EVENT --hls_master_playlist_output master.m3u8`;
+  return host.spawn("sh", ["-c", 'cd "$0" && cat | "$@"', folder, SHAKA, ...words(command)], QUIET);
+}

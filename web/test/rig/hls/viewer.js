@@ -11,12 +11,14 @@ import { OPENERS } from "../reporting.js";
 const checksum = (bytes) => bytes.reduce((sum, it) => (Math.imul(sum, 31) + it) | 0, 0);
 
 /** Puts an origin and a web site beside `service`. `watch(browser, settings, link)` adds a viewer. */
-export async function addSwarm(stage, service, flags = []) {
+export async function addSwarm(stage, service, flags = [], pageFile = "page.html") {
   const access = flags.includes("--require-tickets") ? [] : ["--public-input"];
   const input = ["--input", service.url(), ...access, ...flags];
   const origin = await Origin.start(await stage.host(), undefined, input);
   const folder = scratchFolder(stage.network);
-  copyFileSync(here("hls/page.html"), `${folder}/index.html`);
+  copyFileSync(here(`hls/${pageFile}`), `${folder}/index.html`);
+  if (pageFile === "shaka.html")
+    copyFileSync(here("../../../target/tools/shaka-player.js"), `${folder}/shaka-player.js`);
   const site = await stage.site(folder, here("../../node_modules/hls.js/dist"));
   let count = 0;
   const watch = async (browser, { options = {}, host, ...settings } = {}, link = {}) => {

@@ -105,7 +105,7 @@ impl Cursor {
     /// A name is the whole address but for the root and the query, which is where tokens go.
     /// The query stays only where a host's usual entries cannot be told apart without it.
     /// A bare `?` stands for any other query, or an unusual lack of one. A player doubts those.
-    /// `web/src/hls/names.js` must agree with this.
+    /// `crates/loader/src/names.rs` must agree with this.
     fn names(&self, entries: &[Entry], is_usual: &[bool]) -> Vec<String> {
         // No path has a space, so none can pass for a host.
         let host = |entry: &Entry| entry.url.origin().ascii_serialization() + " ";

@@ -9,15 +9,11 @@
 //! off while we wait for it. See journal 203.
 
 mod allowance;
-mod cookies;
 mod cursor;
 mod download;
-mod loose;
 mod places;
 mod plan;
-mod playlist;
 mod queries;
-mod resolver;
 mod saver;
 #[cfg(test)]
 mod saver_tests;
@@ -35,15 +31,14 @@ use std::thread;
 use std::time::Duration;
 
 use swarmcast_media::objects::Pacer;
+use swarmcast_node::upstream::{Cookies, ScopedResolver, playlist};
 use swarmcast_proto::Instant;
 use url::Url;
 
-use self::cookies::Cookies;
 pub use self::cursor::Cursor;
 pub use self::plan::Plan;
 pub use self::playlist::Playlist;
 use self::playlist::Variables;
-use self::resolver::ScopedResolver;
 use self::saver::Saver;
 use self::timing::{PLAYLIST_TIMEOUT, seconds_since};
 use self::track::{Event, Problem, Track};

@@ -1,4 +1,4 @@
-//! What the origin needs to know of a playlist: where its media is, and nothing of how to play it.
+//! What we need to know of a playlist: where its media is, and nothing of how to play it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -309,17 +309,23 @@ impl<'a> Parser<'a> {
 
     /// The HTTP address that `uri` stands for, with its variables filled in.
     fn resolve(&self, uri: &str) -> Option<Url> {
-        let mut references = uri.split("{$");
-        let mut filled = references.next()?.to_owned();
-        for reference in references {
-            let (name, after) = reference.split_once('}')?;
-            filled.extend([self.playlist.variables.get(name)?, after]);
-            if filled.len() > MAX_URI_BYTES {
-                return None;
-            }
-        }
+        let filled = fill_in(uri, &self.playlist.variables)?;
         self.url.join(&filled).ok().filter(|url| matches!(url.scheme(), "http" | "https"))
     }
+}
+
+/// `text` with the values of its `variables`. `None` if one is unknown, or they make it longer than any address.
+pub fn fill_in(text: &str, variables: &Variables) -> Option<String> {
+    let mut references = text.split("{$");
+    let mut filled = references.next()?.to_owned();
+    for reference in references {
+        let (name, after) = reference.split_once('}')?;
+        filled.extend([variables.get(name)?, after]);
+        if filled.len() > MAX_URI_BYTES {
+            return None;
+        }
+    }
+    Some(filled)
 }
 
 fn seconds(value: f64) -> Duration {

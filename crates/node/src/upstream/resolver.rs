@@ -1,6 +1,6 @@
-//! Where a playlist may send the origin.
+//! Where a playlist may send an origin, or a viewer's proxy.
 //!
-//! Whatever a playlist names is fetched and broadcast, and advertisers, a CDN or anyone on a plain
+//! Whatever a playlist names is fetched, and advertisers, a CDN or anyone on a plain
 //! HTTP path may have written it. So no address may be more private than the server that the
 //! operator named, or nearer to this machine. Checking the addresses that are dialled covers redirections and names alike.
 
@@ -66,6 +66,18 @@ impl ScopedResolver {
     }
 }
 
+#[cfg(not(any(target_os = "android", target_os = "ios", target_os = "tvos")))]
+fn own_networks() -> io::Result<Vec<IpNet>> {
+    Ok(getifs::interface_addrs()?.iter().map(|it| it.net()).collect())
+}
+
+/// These systems may not list their interfaces to an app, so the addresses that it would send from stand in.
+#[cfg(any(target_os = "android", target_os = "ios", target_os = "tvos"))]
+fn own_networks() -> io::Result<Vec<IpNet>> {
+    let own = crate::FAR_AWAY.iter().filter_map(|&ip| crate::local_ip_towards((ip, 1).into()).ok());
+    Ok(own.map(|ip| IpNet::new_assert(ip, if ip.is_ipv4() { 32 } else { 64 })).collect())
+}
+
 impl Resolver for ScopedResolver {
     fn resolve(
         &self,
@@ -78,9 +90,9 @@ impl Resolver for ScopedResolver {
         if uri.host() == Some(&self.named_host) {
             *self.named_addresses.lock() = found.to_vec();
         } else if !is_proxy {
-            let own: Vec<_> = getifs::interface_addrs()?.iter().map(|it| it.net()).collect();
+            let own = own_networks()?;
             if !found.iter().all(|&address| self.allows(address, &own)) {
-                let why = "it is more private than the server in --input, so it is not asked";
+                let why = "it is more private than the playlist's own server, so it is not asked";
                 return Err(io::Error::other(why).into());
             }
         }

@@ -1,0 +1,3 @@
+import { playShaka } from "./shaka.js";
+
+playShaka();
