@@ -29,7 +29,7 @@ LAYERS = {
         "bpf egress throttle",
         "admission udp",
         "driver tcp port_map hls",
-        "simulated webrtc",
+        "simulated upstream webrtc",
         "bootstrap player",
         "http_client",
     ],

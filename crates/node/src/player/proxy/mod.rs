@@ -10,6 +10,7 @@ mod playhead;
 mod reply;
 mod rewrite;
 mod segment;
+mod shared;
 mod site;
 #[cfg(test)]
 mod tests;
@@ -27,7 +28,7 @@ use self::links::{Kind, Links};
 use self::listings::Listings;
 use self::playhead::Playheads;
 use self::reply::Reply;
-use self::site::Settings;
+use self::shared::{Shared, State};
 pub use self::site::{Site, SiteError};
 use super::http::PLAYLIST;
 use super::listener::Listener;
@@ -54,19 +55,6 @@ pub struct Standing {
     pub from_cdn: u64,
     /// The swarm's bytes differ from the CDN's, so it will never be used again.
     pub has_mismatched: bool,
-}
-
-struct Shared {
-    settings: Settings,
-    links: Links,
-    cdn: Cdn,
-    state: Mutex<State>,
-}
-
-struct State {
-    loader: Loader,
-    listings: Listings,
-    playheads: Playheads,
 }
 
 impl Proxy {

@@ -13,7 +13,7 @@ use url::Url;
 
 use super::cdn::PATIENCE;
 use super::reply::Reply;
-use super::{Shared, State};
+use super::shared::{Shared, State};
 use crate::clock;
 use crate::player::request::{Method, Request};
 use crate::upstream::{FetchError, read_body};

@@ -39,7 +39,7 @@ pub enum SiteError {
     Randomness(#[source] io::Error),
 }
 
-pub(super) struct Settings {
+pub struct Settings {
     pub playlist: Url,
     pub media_root: Option<Url>,
     pub options: Options,
