@@ -41,6 +41,7 @@ pub use recorder::{Progress, Recorder};
 pub use seal::Seal;
 pub use server::{
     CatchUpServer, Change, ClockFile, CopyStatus, DeclaredRate, Event, PartnerSnapshot,
-    PartnerWatch, Pipeline, PipelineSnapshot, Server, ServerError, SharedBudget, Snapshot,
+    PartnerWatch, Pipeline, PipelineSnapshot, Server, ServerError, ShareFile, SharedBudget,
+    Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

@@ -197,6 +197,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (key, is_new) = obtain_key(args, &folder)?;
     let stream = key.stream();
     let mut log = open_log(args, folder, &key)?;
+    if is_new {
+        // Without it, the origin only waits to hear its partner.
+        _ = swarmcast_server::ShareFile::begin(&args.data);
+    }
     let cap_file = cap_file::CapFile::start(&args.data, args.cap);
     let mut socket = listen(args)?;
     let name = own_name(args, socket.local_addr()?);
@@ -359,6 +363,7 @@ pub fn assemble(
     let recorder = Recorder::start(log, socket.beneath().waker());
     let disk = DiskWatch::start(folder.clone(), args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    let share_file = swarmcast_server::ShareFile::open(&folder, &mut origin);
     origin.set_server_key(&server_key);
     let recent = swarmcast_server::log::recent(&folder, &stream);
     recent.iter().for_each(|it| ingest.note_logged(it.bytes()));
@@ -375,6 +380,7 @@ pub fn assemble(
         Pipeline::new(ingest, recorder, disk, objects, bitrates),
         partner_watch,
         clock_file,
+        share_file,
     ))
 }
 

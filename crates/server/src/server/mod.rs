@@ -11,6 +11,7 @@ mod clock_file;
 mod partner;
 mod pipeline;
 mod rewind_share;
+mod share_file;
 mod shared_budget;
 mod snapshot;
 
@@ -28,6 +29,7 @@ pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
 use self::rewind_share::RewindShare;
+pub use self::share_file::ShareFile;
 pub use self::shared_budget::SharedBudget;
 use self::shared_budget::{Member, Promises};
 pub use self::snapshot::{DeclaredRate, PartnerSnapshot, PipelineSnapshot, Snapshot};
@@ -75,6 +77,7 @@ pub struct Server {
     pipeline: Pipeline,
     partner: Option<PartnerWatch>,
     clock_file: ClockFile,
+    share_file: ShareFile,
     calendar: clock::Calendar,
     next_sharing: Instant,
     awaiting_leases: usize,
@@ -97,6 +100,7 @@ impl Server {
         mut pipeline: Pipeline,
         partner: Option<PartnerWatch>,
         clock_file: ClockFile,
+        share_file: ShareFile,
     ) -> Self {
         pipeline.start_hls(&mut driver);
         Self {
@@ -105,6 +109,7 @@ impl Server {
             pipeline,
             partner,
             clock_file,
+            share_file,
             calendar: clock::Calendar::default(),
             next_sharing: Instant::LONG_AGO,
             awaiting_leases: 0,
@@ -235,6 +240,9 @@ impl Server {
         if let Some(is_resent) = self.pipeline.is_resent() {
             self.clock_file.update(self.driver.role(), is_resent);
         }
+        if self.partner.is_some() {
+            self.share_file.update(self.driver.role());
+        }
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())
     }
@@ -321,6 +329,7 @@ impl Server {
             has_input: origin.partner_has_input(clock::now()),
             is_heard: origin.hears_partner(clock::now()),
             copy: origin.copier().map(CopyStatus::of).unwrap_or_default(),
+            kept_of_edge: origin.edge_kept_for_partner().unwrap_or_default(),
         });
         Snapshot {
             pipeline: self.pipeline.snapshot(self.driver.role()),

@@ -236,7 +236,7 @@ prop_compose! {
         let (keys, newest) = (ObjectKeys { span: Span::ALL[seq as usize % Span::ALL.len()], period, current, next }, GenerationId { epoch, seq });
         let grant = Grant { server: Server::Edge, terms, keys, newest, term: epoch, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
-        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32 })
+        TrackerMessage::EdgeResponse(EdgeResponse { permit: Some([token as u8; 32]), token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8), place, revoked, is_active: kind == 2, is_starved: kind == 1, is_ts: kind == 0, start_offset: token as u32 })
     }
 }
 
@@ -281,6 +281,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                         sizes: mac,
                     }),
                     places_on_edge: stamp >> 30,
+                    others_on_edge: stamp >> 31,
                     file: (echo & 256 > 0).then_some(FileReport { len: echo, began: stamp }),
                     clock: (echo & 128 > 0).then_some(ClockReport {
                         time: TimeDelta::micros((stamp >> 16) as i64),

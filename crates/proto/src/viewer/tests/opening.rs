@@ -41,6 +41,7 @@ fn reply(decision: EdgeDecision) -> Vec<u8> {
         is_active: false,
         is_starved: false,
         is_ts: false,
+        permit: None,
         start_offset: 0,
     };
     unconnected_datagram(&TrackerMessage::EdgeResponse(response).write())
