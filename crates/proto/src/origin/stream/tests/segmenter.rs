@@ -136,8 +136,8 @@ fn a_generation_is_cut_with_its_last_frame_or_once_the_feed_has_paused() {
 #[test]
 fn a_cut_that_comes_with_its_last_frame_does_not_make_the_stream_seem_faster() {
     let mut segmenter = Segmenter::default();
-    film(&mut segmenter, &[50; 20], |n| n * 40);
-    assert_eq!(segmenter.bitrate(at(19 * 40)), Rate::of(50 * 188, TimeDelta::millis(40)));
+    film(&mut segmenter, &[40; 20], |n| n * 40);
+    assert_eq!(segmenter.bitrate(at(19 * 40)), Rate::of(40 * 188, TimeDelta::millis(40)));
 }
 
 proptest! {
