@@ -200,8 +200,16 @@ def export(output, *arguments):
     return done.returncode, " | ".join(done.stderr.splitlines())
 
 
+def own_input(name):
+    """A folder with only the input that this origin saved itself, and none that it copied from the other."""
+    os.makedirs(view := path(f"{name}.own"))
+    for it in ("link", "input", "input.ends"):
+        os.symlink(path(f"{name}/{it}"), f"{view}/{it}")
+    return view
+
+
 def files_of(output):
-    """All the files of an export, in order, but for those of reserves and copied logs."""
+    """All the files of an export, in order, but for those of reserves."""
     stem, extension = os.path.splitext(output)
     later = (f"{stem}-{nth}{extension}" for nth in itertools.count(2))
     return [output, *itertools.takewhile(lambda it: os.path.exists(path(it)), later)]

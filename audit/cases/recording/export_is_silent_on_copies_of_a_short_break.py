@@ -1,31 +1,29 @@
-"""A pair with --rewind. The first origin is killed and is back a few seconds later; the standby has broadcast
-meanwhile. The first's `rewind` has the pictures that its saved input lacks. recording.md: "`export` says if they may
-have more." Control: it is away for 12 s."""
+"""The first origin is killed and is back 4 s later; the standby has broadcast meanwhile. The first's folder has the
+standby's log, but not its input. `export` must have the pictures that only that log has, or with a ladder say where
+they are. Control: it is away for 12 s."""
 
-import time
+import shutil
 
-from _recording import Clock, Film, export, failed, footage, frames_of, pair, runs, verdict
+from _hls_input import together
+from _recording import Clock, Film, export, failed, footage, frames_of, pair, path, runs, verdict
 
-film, frames = Film(footage("film.ts", 34, more="-bf 0")), frames_of("film.ts")
+film, frames, is_right = Film(footage("film.ts", 34, more="-bf 0")), frames_of("film.ts"), {}
 
 
-def trial(tag, away):
-    a, b = pair(tag, [("--rewind", "1h")] * 2)
+def trial(tag, away, *flags):
+    a, b = pair(tag, [flags] * 2)
     clock = Clock()
-    feeds = [clock.feed(it, frames) for it in (a, b)]
+    clock.feed(a, frames, lost=range(255, 255 + 25 * away)), clock.feed(b, frames)
     clock.until(10.2), a.kill(), clock.until(10.2 + away), a.start()
-    [it.join() for it in feeds]
-    time.sleep(3)
-    a.stop(), b.stop()
-    said = export(tag + ".ts", a.name)[1]
-    export(tag + "-log.ts", a.name, "--rendition", "0")
-    more = sorted(set(film.pictures(tag + "-log.ts")) - set(film.pictures(tag + ".ts")))
-    print(f"away {away} s: only --rendition 0 has {len(more)} pictures ({runs(more)}); export said: {said}")
-    if not more:
-        failed("the copies have nothing more")
-    return "--rendition" in said
+    clock.until(37), a.stop(), b.stop()
+    shutil.rmtree(path(f"{a.name}/copies"))
+    said, got = export(tag + ".ts", a.name)[1], film.pictures(tag + ".ts")
+    print(f"{tag}: {runs(got)}; export said: {said}")
+    is_told = "--rendition" in said or f"{tag}-2.ts" in said
+    is_right[tag] = got[:840] == list(range(840)) or (bool(flags) and is_told)
 
 
-if not trial("long", 12):
-    failed("the control says nothing")
-verdict(not trial("short", 4), "what export says of video that only the copies have")
+together(trial, ("long", 12), ("short", 4), ("ladder", 4, "--ladder", "90p:200kbit"))
+if not is_right.get("long") or len(is_right) < 3:
+    failed("the control is not whole")
+verdict(not all(is_right.values()), f"whether export has or names the video that only the log has: {is_right}")

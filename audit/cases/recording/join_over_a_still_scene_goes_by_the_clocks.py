@@ -2,7 +2,7 @@
 origin dies. Nothing shows how the two line up, so the export must have all of each, in a file of its own.
 Control: the encoders are level."""
 
-from _recording import BOX, FPS, Clock, export, failed, ffmpeg, files_of, frames_of, pair, pictures, verdict
+from _recording import BOX, FPS, Clock, export, failed, ffmpeg, files_of, frames_of, own_input, pair, pictures, verdict
 
 SOUND = globals().get("SOUND", "anoisesrc=seed=1")
 for name, rates in {"one.ts": "-qp 20 -b:a 96k", "other.ts": "-qp 30 -b:a 64k"}.items():
@@ -16,7 +16,7 @@ clock.until(27), BOX.stop_all()
 for tag, (a, b) in pairs.items():
     export(tag + ".ts", a.name, b.name)
     export(tag + "-turned.ts", b.name, a.name)
-    alone = [export(it.name + ".ts", it.name) and pictures(it.name + ".ts") for it in (a, b)]
+    alone = [export(it.name + ".ts", own_input(it.name)) and pictures(it.name + ".ts") for it in (a, b)]
     wrong[tag] = any([pictures(it) for it in files_of(tag + name)] != alone for name in (".ts", "-turned.ts"))
     if not 19 * FPS < len(alone[1]) <= 20 * FPS:
         failed(f"the standby has {len(alone[1])} pictures")

@@ -15,6 +15,7 @@ from _recording import (
     files_of,
     footage,
     frames_of,
+    own_input,
     pair,
     path,
     pictures,
@@ -36,7 +37,7 @@ for frames, (a, b) in feeds.values():
     clock.feed(a, frames), clock.feed(b, frames, lost=range(15 * FPS)), clock.at(9.1, a.kill)
 clock.until(28), BOX.stop_all()
 for tag, (_, (a, b)) in feeds.items():
-    alone = [export(it.name + ".ts", it.name) and len(pictures(it.name + ".ts")) for it in (a, b)]
+    alone = [export(it.name + ".ts", own_input(it.name)) and len(pictures(it.name + ".ts")) for it in (a, b)]
     answer = export(tag + ".ts", a.name, b.name)
     joined = [len(pictures(it)) for it in files_of(tag + ".ts")]
     print(f"{tag}: the folders have {alone} pictures, and the join's files {joined}; {answer}")

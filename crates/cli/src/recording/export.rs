@@ -76,6 +76,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         choice,
         writer,
         headings: BTreeMap::new(),
+        inputs: Vec::new(),
         writes_others: false,
         failure: None,
     };
@@ -92,6 +93,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         "the two folders are of different streams; name an origin's and its standby's"
     );
     let mut folders = sources(&args.data, &links[0].stream, choice)?;
+    job.inputs.extend(folders.iter().filter(|it| it.has_input).map(|it| it.path.clone()));
     let mut spares = Spares::all_of(&folders, input)?;
     if args.off_air {
         folders = spares.drain(..).flat_map(|it| it.folders).collect();
@@ -145,6 +147,8 @@ struct Job<'a> {
     writer: Writer,
     /// What a later file is, by its place, unless it only goes on from the one before.
     headings: BTreeMap<usize, Heading>,
+    /// The folders of saved input that are read.
+    inputs: Vec<PathBuf>,
     /// An HLS input has other bytes for some moments, and they are to get a file.
     writes_others: bool,
     /// Why it must fail once all else is written.
@@ -182,7 +186,7 @@ impl Job<'_> {
             return Ok(());
         }
         for (nth, groups) in self.args.window.select(&plan.files)?.into_iter().enumerate() {
-            let Folder { path, role, .. } = &folders[groups[0].folder];
+            let Folder { path, role, terms, .. } = &folders[groups[0].folder];
             let seconds = groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>();
             let what = match role {
                 Role::Loser { first, .. } => {
@@ -206,10 +210,11 @@ impl Job<'_> {
                 None => {
                     say(&format!("{what} is left out."));
                     // The stream has some version of what a replay skips, or of a group that both have.
+                    // An origin that was not named and never went on air had only the same match again.
+                    let is_spare = !self.args.data.contains(path) && terms.is_empty();
                     let is_alone = |it: &Group| {
-                        *role == Role::Recording
-                            && it.twins.is_empty()
-                            && (it.is_saved() || it.place > 0)
+                        let is_own = it.twins.is_empty() && (it.is_saved() || it.place > 0);
+                        is_own && *role == Role::Recording && !is_spare
                     };
                     self.failure =
                         self.failure.or(groups.iter().any(is_alone).then_some(ONE_STREAM));
@@ -265,8 +270,7 @@ impl Job<'_> {
             });
         }
         if let (true, Choice::Input(input, _)) = (self.writes_others, choice) {
-            let notes =
-                hls_input::write_others(&inputs_in(&args.data), input, &args.output, format)?;
+            let notes = hls_input::write_others(&self.inputs, input, &args.output, format)?;
             notes.iter().for_each(|it| say(it));
         }
         for (plan, spares) in fills.iter().filter(|(plan, _)| takes_fills && !plan.files.is_empty())

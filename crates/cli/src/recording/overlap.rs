@@ -63,7 +63,11 @@ impl<'a> Overlap<'a> {
         let (first, last) = (self.pairs[0], self.pairs[self.pairs.len() - 1]);
         let shared = (last[0].end - first[0].start).min(last[1].end - first[1].start);
         let lag = first[1].start - first[0].start;
-        lag.as_micros().abs() > shared.max(LEAST_SHOWING).as_micros()
+        // The log has the very input that it was made from, whatever its dates.
+        let is_one_term =
+            |it: &[&Group; 2]| it[0].sent_as.is_some() && it[0].sent_as == it[1].sent_as;
+        !self.pairs.iter().any(is_one_term)
+            && lag.as_micros().abs() > shared.max(LEAST_SHOWING).as_micros()
             && matches!(self.runs, [Some(ours), Some(theirs)] if ours != theirs)
     }
 

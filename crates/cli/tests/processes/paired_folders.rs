@@ -71,6 +71,19 @@ fn copy_input(rig: &Rig, from: &str, to: &str, server: &str) {
     }
 }
 
+/// The framed records of a `segment`.
+fn frames(mut segment: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let len = u32::from_le_bytes(*segment.get(4..)?.first_chunk()?) as usize;
+        segment.split_off(..20 + len)
+    })
+}
+
+fn slate() -> Vec<u8> {
+    let source = "-f lavfi -i smptebars=size=160x90:rate=25 -t 2 -pix_fmt yuv420p -g 25";
+    ffmpeg(&format!("{source} -f mpegts -")).output().unwrap().stdout
+}
+
 fn notes(rig: &Rig, command: &str) -> String {
     let output = rig.command(command).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
@@ -110,9 +123,7 @@ fn a_log_is_read_by_its_numbers_and_links_whatever_the_order_of_its_files() {
 #[test]
 fn a_losing_term_with_other_video_is_exported_beside_the_match() {
     let (rig, clip) = (Rig::new(), clip(6));
-    let source =
-        "-f lavfi -i smptebars=size=160x90:rate=25 -t 2 -pix_fmt yuv420p -g 25 -f mpegts -";
-    let slate = ffmpeg(source).output().unwrap().stdout;
+    let slate = slate();
     let (log, other) = (recorded(&rig, "a", &clip), recorded(&rig, "slate", &slate));
     let lost = term(&rig, 1, &log[2], &other[..other.len() - 1]);
     let at = mid_group(&log);
@@ -153,6 +164,23 @@ fn either_folder_or_both_give_the_whole_match_though_each_origin_saved_only_a_pa
 }
 
 #[test]
+fn another_encoder_that_was_never_on_air_has_a_file_of_its_own_and_fails_no_pipe() {
+    let (rig, clip) = (Rig::new(), clip(2));
+    recorded(&rig, "a", &clip);
+    recorded(&rig, "b", &slate());
+    copy_input(&rig, "b", "a", "standby");
+    rig.spawn("export a --output /dev/null").fails_with("needs a file of its own");
+    // Only records of kind 4 say that it was on air.
+    let file = crate::saved_input::input_files(&rig.path("a/copies/standby")).remove(0);
+    let bytes = fs::read(&file).unwrap();
+    fs::write(file, frames(&bytes).filter(|it| it[20] != 4).collect::<Vec<_>>().concat()).unwrap();
+    fs::write(rig.path("a/copies/standby/input.ends"), []).unwrap();
+    assert!(rig.output_of("export a") == clip);
+    rig.output_of("export a --output match.ts");
+    assert!(rig.path("match-2.ts").exists());
+}
+
+#[test]
 fn the_log_supplies_what_a_dead_origin_had_not_copied_of_its_input() {
     let (rig, clip) = (Rig::new(), clip(12));
     let log = recorded(&rig, "whole", &clip);
@@ -172,10 +200,8 @@ fn a_session_that_an_old_disk_has_the_start_of_goes_on_in_the_copy() {
     shelve(&rig, "a", &[], &[]);
     let [own, copy] =
         ["a", "a/copies/origin"].map(|it| crate::saved_input::input_files(&rig.path(it)).remove(0));
-    let (bytes, mut cut) = (fs::read(&own).unwrap(), 0);
-    while cut < bytes.len() * 5 / 12 {
-        cut += 20 + u32::from_le_bytes(*bytes[cut + 4..].first_chunk().unwrap()) as usize;
-    }
+    let bytes = fs::read(&own).unwrap();
+    let cut = frames(&bytes).take(frames(&bytes).count() * 5 / 12).map(<[u8]>::len).sum();
     fs::write(own, &bytes[..cut]).unwrap();
     fs::write(copy, &bytes[cut..]).unwrap();
     ["a/input.ends", "a/copies/origin/input.ends"]

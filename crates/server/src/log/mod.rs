@@ -49,7 +49,7 @@ pub use generations::{Generations, Held, runs_held};
 use input::{InputTap, Sent, WriterThread};
 pub use past::{Past, PastWatch};
 pub use recent::recent;
-pub use replay::{has_log, replay, replay_segments, runs_by_segment};
+pub use replay::{has_log, replay, runs_by_segment};
 use segments::{Recovered, Segments};
 pub use shelf::{copies_in, generation_folders};
 use space::Space;

@@ -41,7 +41,7 @@ pub fn replay<E: From<LogError>>(
 }
 
 /// The same for only the log's segments with these numbers. A gap is no flaw if it has been backfilled.
-pub fn replay_segments<E: From<LogError>>(
+fn replay_segments<E: From<LogError>>(
     data: &Path,
     stream: &StreamKey,
     segments: Range<u64>,
