@@ -21,18 +21,22 @@ The plan was the term of its last generation. But an origin can die after it has
 and the playlist would name another address under the same number, which RFC 8216 (6.2.1) forbids. So a name has a hash of the video instead. Parted origins with one encoder then write the same playlist, though their generations differ.
 The cost is nine random digits for each segment, about 4 bytes once compressed. By that sum a three-hour playlist grows from 20 kB to over 40.
 
-## What is left of known issue 1821
+## One number for two segments (known issue 1821)
 
-With one encoder it has gone. With `--ladder`, or an encoder for each origin, the two have other bytes, and no design that we found removes it:
+A standby cannot tell an origin that has died from one that it cannot hear, and nor can that origin. So both go on numbering. With one feed they agree. Two ladders have their keyframes at other times, and so may two encoders.
 
-- The standby cannot tell an origin that has died from one that it cannot hear. After a death it must give the next number, or its players stop and lose frames.
-- The origin cannot tell that either, so it must give the next number too.
-- A plain cache says nothing of which origin it asked last, and a player's address never changes.
+| Design | Judgement |
+|---|---|
+| Leave it | The first form of this change. A player behind a plain cache could repeat seconds. |
+| Cut both ladders by the input's timestamps | Not built. Each ladder forces keyframes by its own clock, and two encoders would be left. |
+| Jump at every such takeover | It costs every player a stall of up to 7 s ([2651](2651-placeholders-after-a-jump.md)), even behind our nginx, whose `ETag` already shows when a jump is needed. |
+| **Jump before the first playlist for any other caller** | Behind our nginx nothing changes. Others get the jump, and never a number that may have two meanings. |
 
-A jump at every such takeover would keep the numbers apart. It would cost every player a stall of up to 7 s ([2651](2651-placeholders-after-a-jump.md)) at the common fault, to spare some a few seconds at a rare one.
-Our nginx shows its `ETag`, so there the writer jumps only when it must.
+The winner of a meeting likewise jumps if its log turns out to have higher numbers, from the branch that lost.
 
-A disk that is rolled back in place, with its inodes, still passes for the one that was written. A note in `/dev/shm` would show that, but a container or a unit with `RemoveIPC` loses such a note at each restart, which would then always jump.
+**What is left** is a lone origin's disk that is rolled back in place, with its inodes and within one boot. Its files are then exactly those of an origin that was killed at that moment, so no rule that reads them can tell the two apart.
+A note in `/dev/shm` could, but a container loses that at each restart, and so do our units, which have `DynamicUser`. To jump at every restart would stall every plain player, and take its window, for a fault that needs a snapshot.
+The new run's video is later than any that was played. So a player that goes on by number repeats nothing, but waits for as long as the snapshot was old, and skips that much.
 
 ## The past before a jump
 

@@ -30,6 +30,8 @@ pub(super) struct Listing {
     pub basis: Basis,
     pub pieces: Pieces,
     pub index: Index,
+    /// Of any cut in the log, even one of a branch that has lost.
+    pub highest_number: u64,
 }
 
 /// What outlasts one listing.
@@ -86,6 +88,7 @@ impl Work {
             let own = basis.run.map(|run| Epoch { rendition: rendition as u8, ..run });
             is_over && own.is_none_or(|it| index.last_of(it).is_none() || index.has_end_of(it))
         });
+        let highest_number = index.highest_cut().map_or(0, u64::from);
         drop(index);
         let mut timelines = live::timelines(&pieces, basis.run);
         for (rendition, timeline) in timelines.iter_mut().enumerate() {
@@ -97,7 +100,12 @@ impl Work {
             self.descriptions.follow(heading, rendition, timeline, archive);
             timeline.heading = Heading { is_ended: has_ended[rendition], ..heading.clone() };
         }
-        Listing { basis, pieces, index: Index { timelines, window, is_replay: false } }
+        Listing {
+            basis,
+            pieces,
+            highest_number,
+            index: Index { timelines, window, is_replay: false },
+        }
     }
 }
 

@@ -35,6 +35,17 @@ impl Jump {
         let seconds = date.saturating_sub(NUMBERED_SINCE).as_secs();
         Self { number: seconds * PIECES_PER_SECOND + PLACEHOLDERS, breaks: seconds + 1, date }
     }
+
+    /// The same, and beyond all that the `index` has, and a number that players have `had`.
+    pub fn beyond(index: &Index, now: Duration, had: u64) -> Self {
+        let by_clock = Self::by_clock(now);
+        let lasts = index.timelines.iter().filter_map(|it| it.pieces.back());
+        Self {
+            number: by_clock.number.max(index.newest_number().max(had) + MARGIN + PLACEHOLDERS),
+            breaks: lasts.fold(by_clock.breaks, |breaks, it| breaks.max(it.breaks + 2)),
+            date: now,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -59,18 +70,16 @@ impl Numbering {
         &self.index.timelines[rendition]
     }
 
-    /// Has numbers begin afresh, beyond the clock's `now`, all that it knows, and one that a cache has `had`.
-    pub fn jump(&mut self, now: Duration, had: u64) -> Jump {
-        let mut jump = Jump::by_clock(now);
-        let lasts = self.index.timelines.iter().filter_map(|it| it.pieces.back());
-        let (number, breaks) = lasts.fold((had, 0), |(number, breaks), it| {
-            (number.max(it.number()), it.breaks.max(breaks))
-        });
-        jump.number = jump.number.max(number + MARGIN + PLACEHOLDERS);
-        jump.breaks = jump.breaks.max(breaks + 2);
-        let least_date = self.least_date.max(self.index.end());
-        *self = Self { jump: Some(jump), least_date, has_players: true, ..Self::default() };
-        jump
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    /// Has numbers begin afresh at this `jump`, unless they have done so.
+    pub fn jump_to(&mut self, jump: Jump) {
+        if self.jump != Some(jump) {
+            let least_date = self.least_date.max(self.index.end());
+            *self = Self { jump: Some(jump), least_date, has_players: true, ..Self::default() };
+        }
     }
 
     /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.

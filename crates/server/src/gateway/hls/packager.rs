@@ -71,6 +71,11 @@ impl HlsPackager {
         shared.state.standing.lock().note_partner(now, site, partner);
     }
 
+    /// The term that is beginning has video that this origin has encoded, and so keyframes at its own times.
+    pub fn note_other_video(&self) {
+        self.hls.0.state.standing.lock().has_other_video = true;
+    }
+
     /// Whether players may have yet to fetch the end, which with no replay goes with the origin.
     pub fn is_awaited(&self) -> bool {
         let state = &self.hls.0.state;

@@ -57,6 +57,10 @@ fn open_hls(folder: &Path) -> Hls {
     hls
 }
 
+fn run<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(work)
+}
+
 fn from_nginx(uri: &hyper::Uri) -> Request<'_> {
     let address = [192, 0, 2, 1].into();
     Request {
@@ -175,8 +179,7 @@ impl Origin {
     fn get(&self, file: &str, had: Option<&str>) -> (u16, Option<String>, Vec<u8>) {
         let uri = format!("/hls/shared/{file}").parse().unwrap();
         let request = Request { cached_tag: had, ..from_nginx(&uri) };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-        runtime.block_on(async {
+        run(async {
             // On a busy machine, the first answer might otherwise come too late.
             self.hls.0.playlists.listings.current(&self.hls.0.state, false).await;
             let (head, body) = self.hls.get(&request).await.0.into_parts();
@@ -201,17 +204,34 @@ impl Origin {
         (status == 200).then_some(body)
     }
 
+    /// What it lists to a player that is not behind our nginx.
+    fn listed_plainly(&self) -> Listed {
+        let wish = Wish {
+            file: "m0-2.m3u8".parse().unwrap(),
+            look: Look { withheld: 0, is_undated: false },
+            patience: Duration::ZERO,
+            is_shared: false,
+            had: None,
+            is_after_end: false,
+            has_other_origin: false,
+        };
+        let (state, playlists) = (&self.hls.0.state, &self.hls.0.playlists);
+        let playlist = run(async {
+            playlists.listings.current(state, false).await;
+            playlists.get(state, wish).await
+        });
+        segments(playlist.ok().unwrap().text())
+    }
+
+    fn pictures_in(&self, address: &str) -> Vec<u64> {
+        let bytes = self.segment(address).unwrap();
+        let readings = bytes.as_chunks().0.iter().filter_map(|it| Packet(it).pcr());
+        readings.map(|it| it.as_millis() as u64 / 100).collect()
+    }
+
     /// The pictures of all that it lists.
     fn film(&self) -> Vec<u64> {
-        let bytes =
-            Vec::from_iter(self.listed().values().flat_map(|it| self.segment(&it.2).unwrap()));
-        bytes
-            .as_chunks()
-            .0
-            .iter()
-            .filter_map(|it| Packet(it).pcr())
-            .map(|it| it.as_millis() as u64 / 100)
-            .collect()
+        self.listed().values().flat_map(|it| self.pictures_in(&it.2)).collect()
     }
 }
 
@@ -251,26 +271,73 @@ fn wherever_a_term_begins_the_playlist_goes_on_with_no_discontinuity_and_every_p
 fn a_plain_cache_that_turns_between_parted_origins_with_one_encoder_is_given_no_number_again() {
     let mut first = first_origin(0..50);
     let mut second = Origin { pace: 2, ..Origin::taking_over(&first.logged, 1) };
+    second.has_just_heard_the_other();
     first.send(50..150);
     second.send(50..150);
-    assert_eq!((first.listed().len(), first.listed()), (7, second.listed()));
+    assert_eq!((first.listed().len(), first.listed_plainly()), (7, second.listed_plainly()));
     assert!(first.listed().values().all(|it| second.segment(&it.2) == first.segment(&it.2)));
 }
 
-/// Two origins that have been parted since the fifth second, and each have an encoder of their own.
+/// Two origins that have been parted since the fifth second. The second goes on with its own ladder.
 fn parted_with_unlike_video() -> [Origin; 2] {
     let mut first = first_origin(0..50);
     let mut second = Origin { encoder: 1, ..Origin::taking_over(&first.logged, 1) };
+    second.has_just_heard_the_other();
+    second.hls.0.state.standing.lock().has_other_video = true;
     first.send(50..110);
     second.send(50..110);
     [first, second]
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_plain_cache_that_turns_between_parted_origins_is_given_no_number_again() {
-    let [first, second] = parted_with_unlike_video();
-    assert!(!gives_a_number_again(&first.listed(), &second.listed()), "known issue");
+    let first = first_origin(0..110);
+    let mut with_own_encoder = Origin { encoder: 1, ..Origin::on_disk(&first.logged[..50], 1) };
+    with_own_encoder.has_just_heard_the_other();
+    with_own_encoder.send(40..110);
+    for [mut first, mut second] in [parted_with_unlike_video(), [first, with_own_encoder]] {
+        assert!(
+            gives_a_number_again(&first.listed(), &second.listed()),
+            "only our nginx gets that"
+        );
+        let mut seen = first.listed_plainly();
+        let mut turn_to = |origin: &Origin| {
+            let listed = origin.listed_plainly();
+            assert!(!gives_a_number_again(&seen, &listed));
+            seen.extend(listed.clone());
+            listed.into_keys().max() == seen.keys().max().copied()
+        };
+        assert!(turn_to(&second));
+        [&mut first, &mut second].into_iter().for_each(|it| it.send(110..150));
+        assert_eq!([&second, &first].map(&mut turn_to), [true, false]);
+        // The first wins when they meet, and must go beyond what the second has given.
+        let lost = second.logged[50..].to_vec();
+        first.send(150..190);
+        first.log.record(&lost).unwrap();
+        while first.hls.0.state.archive().index().highest_cut()
+            < second.listed().into_keys().max().map(|it| it as u32)
+        {
+            sleep(Duration::from_millis(5));
+        }
+        assert!(turn_to(&first));
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_disk_that_is_rolled_back_in_place_gives_no_number_again() {
+    let first = first_origin(0..130);
+    let mut old = Origin::on_disk(&first.logged[..50], 1);
+    old.hls.0.state.standing.lock().witnessed = old.listed().keys().max().map(|&it| it as u64);
+    old.send(140..290);
+    let (had, listed) = (first.listed(), old.listed_plainly());
+    let last = had.keys().max().unwrap();
+    let later = Vec::from_iter(listed.range(last + 1..).flat_map(|(_, it)| old.pictures_in(&it.2)));
+    assert!(
+        later.is_sorted() && later[0] >= 140,
+        "a player that goes on by number gets nothing twice"
+    );
+    assert!(!gives_a_number_again(&had, &listed), "known issue");
 }
 
 #[test]

@@ -236,6 +236,9 @@ fn check_numbers(
         if let File::Playlist { track, .. } = wish.file { track.rendition.into() } else { 0 };
     let (timeline, newest) = (&listing.index.timelines[rendition], listing.index.newest_number());
     let is_ended = timeline.heading.is_ended;
+    if !wish.is_shared && matches!(wish.file, File::Playlist { .. }) {
+        standing.guard_numbers(&listing.index, listing.highest_number);
+    }
     if let Some(had) = wish.had.filter(|&it| timeline.lacks(it)) {
         let is_overdue = standing.note_conflict(now, had);
         if !(is_ended && (is_overdue || !wish.has_other_origin)) {
@@ -248,7 +251,7 @@ fn check_numbers(
         timeline.tag(rendition).map_or(0, |it| it.number)
     };
     match (
-        standing.jump.filter(|it| own < it.number && !is_ended),
+        standing.jump().filter(|it| own < it.number && !is_ended),
         form_of(&listing.index, state, wish, Opening::AfterJump),
     ) {
         (Some(jump), Some(form)) if is_last_try && !wish.is_shared => {

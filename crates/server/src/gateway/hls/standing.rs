@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use swarmcast_proto::{Epoch, Instant, TimeDelta};
 
-use super::index::Tag;
+use super::index::{Index, MOST_LEAD, Tag};
 use super::numbering::Jump;
+use crate::clock;
 
 /// A standby whose last generation is older than this, while the other origin has input, is behind.
 const IN_STEP: TimeDelta = TimeDelta::millis(1_500);
@@ -36,9 +37,13 @@ pub(super) struct Standing {
     /// The other origin's `HOST:PORT` and path, while that is the one that broadcasts.
     broadcaster: Option<String>,
     /// This origin gives the numbers.
-    pub is_writing: bool,
+    is_writing: bool,
+    /// Its next term goes on with video that it has encoded itself.
+    pub has_other_video: bool,
+    /// The other origin may be giving the same numbers to other seconds. It has been unheard until this time.
+    unproven: Option<Instant>,
     /// The last that it has decided on. The log may not have it yet.
-    pub jump: Option<Jump>,
+    jump: Option<Jump>,
     /// The stream is encrypted, or in a codec that we cannot put in MPEG-TS.
     pub is_unsupported: bool,
     /// Somebody has asked for a media playlist.
@@ -70,8 +75,11 @@ impl Standing {
     /// Call it at every turn of an origin that has a partner.
     pub fn note_partner(&mut self, now: Instant, broadcaster: Option<String>, partner: Partner) {
         if broadcaster.is_some() {
-            (self.is_writing, self.jump) = (false, None);
+            (self.is_writing, self.jump, self.unproven) = (false, None, None);
         }
+        // One that has stood by for a while has sent us all of its players.
+        let unheard = self.unproven.map(|it| if partner.is_heard { it } else { now });
+        self.unproven = unheard.filter(|&it| now - it < STALE);
         let is_in_step = if partner.is_heard {
             (self.heard, self.was_in_break) = (Some(now), !partner.has_input);
             let is_following = self.followed.is_some_and(|at| now - at < IN_STEP);
@@ -82,6 +90,34 @@ impl Standing {
         };
         self.in_step = if is_in_step { Some(now) } else { self.in_step };
         (self.broadcaster, self.is_heard) = (broadcaster, partner.is_heard);
+    }
+
+    /// This origin has begun to sign. It `goes_on` from the other's very generations, or has had none.
+    pub fn begin_writing(&mut self, now: Instant, goes_on: bool) {
+        // With the same feed, both origins make the same cuts and give them the same numbers.
+        let is_proven = goes_on && !std::mem::take(&mut self.has_other_video);
+        let is_alone = self.heard.is_none();
+        (self.is_writing, self.unproven) = (true, (!is_proven && !is_alone).then_some(now));
+    }
+
+    pub fn jump(&self) -> Option<Jump> {
+        self.jump
+    }
+
+    /// Decides that numbers jump, beyond those of this `index` and one that players have `had`.
+    pub fn jump_beyond(&mut self, index: &Index, had: u64) -> Jump {
+        let had = had.max(self.jump.map_or(0, |it| it.number));
+        self.unproven = None;
+        *self.jump.insert(Jump::beyond(index, clock::wall(), had))
+    }
+
+    /// A player is asking that cannot say which numbers it has had, and may have come from the other origin.
+    /// The log has numbers up to the `highest`, which may be of a branch that has lost.
+    pub fn guard_numbers(&mut self, index: &Index, highest: u64) {
+        let reached = index.newest_number().max(self.jump.map_or(0, |it| it.number));
+        if self.is_writing && (self.unproven.is_some() || highest > reached + MOST_LEAD) {
+            self.jump_beyond(index, highest);
+        }
     }
 
     fn is_in_step(&self, now: Instant) -> bool {
@@ -185,6 +221,17 @@ mod tests {
         assert!(standing.is_current(at(600)) && standing.has_all_numbers(at(600), 0));
         pass(&mut standing, 600..620, CUT_OFF);
         assert!(!standing.is_current(at(620)));
+    }
+
+    #[test]
+    fn numbers_need_no_jump_once_the_other_origin_has_stood_by_for_a_while() {
+        for (partner, jumps) in [(HEARD, false), (CUT_OFF, true)] {
+            let mut standing = in_step(HEARD);
+            standing.begin_writing(at(0), false);
+            (1..20).for_each(|it| standing.note_partner(at(it), None, partner));
+            standing.guard_numbers(&Index::default(), 0);
+            assert_eq!(standing.jump().is_some(), jumps);
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use super::edition::{self, Opening};
 use super::index::{Heading, Index, Timeline};
 use super::languages::{Labelled, Languages};
 use super::names::{Content, File, Secret, Track};
-use super::numbering::Numbering;
+use super::numbering::{Jump, Numbering};
 use super::pieces::{Piece, Pieces, TARGETS};
 use super::playlist::{self, Form};
 use super::{live, master, story};
@@ -224,7 +224,7 @@ fn after_a_jump_a_playlist_has_four_segments_and_only_newcomers_get_no_placehold
     Run::new(1, 0, 0).send(&mut log, &[20; 6]);
     let mut seen = segments(&log.media(0, 0));
     let (had, mut run) = (*seen.keys().last().unwrap(), Run::new(2, 0, 40));
-    log.numbering.jump(run.date, 0);
+    log.numbering.jump_to(Jump::beyond(&log.index(), run.date, 0));
     run.send(&mut log, &[20]);
     for placeholders in [3, 2, 1, 0] {
         run.send(&mut log, &[20]);
@@ -314,7 +314,7 @@ fn jumped_after(runs: &[(u64, usize)]) -> (Log, Timeline) {
         Run::new(start_s, 0, start_s).send(&mut log, &vec![20; seconds / 2 + 1]);
     }
     let (past, mut run) = (story::timeline_of(log.pieces.clone()), Run::new(100, 0, 100));
-    log.numbering.jump(run.date, 0);
+    log.numbering.jump_to(Jump::beyond(&log.index(), run.date, 0));
     run.send(&mut log, &[20; 3]);
     (log, past)
 }

@@ -137,18 +137,18 @@ impl Writer {
         let newest = lasts.max_by_key(|it| it.date).cloned();
         self.numbering = Numbering::after(timelines);
         self.renditions.iter_mut().zip(tails).for_each(|(it, tail)| it.tail = Some(tail));
-        // A term goes on with the very video that any other branch has, and so gives it the same numbers.
-        let is_sequel = drafts.first().is_some_and(|it| it.manifest.later_term().is_some());
+        let is_term = drafts.first().is_some_and(|it| it.manifest.later_term().is_some());
         let mut standing = self.state.standing.lock();
-        let is_sure = |newest: &Piece| {
-            let is_whole =
-                self.renditions[newest.rendition()].tail.as_ref().is_some_and(|it| it.is_whole);
-            is_whole && (is_sequel || standing.has_all_numbers(clock::now(), newest.number()))
+        let has_all = |newest: &Piece| {
+            let tail = self.renditions[newest.rendition()].tail.as_ref();
+            tail.is_some_and(|it| it.is_whole)
+                && (is_term || standing.has_all_numbers(clock::now(), newest.number()))
         };
-        if newest.is_some_and(|it| !is_sure(&it)) {
-            standing.jump = Some(self.numbering.jump(clock::wall(), 0));
+        let must_jump = newest.as_ref().is_some_and(|it| !has_all(it));
+        standing.begin_writing(clock::now(), is_term || newest.is_none());
+        if must_jump {
+            self.numbering.jump_to(standing.jump_beyond(self.numbering.index(), 0));
         }
-        standing.is_writing = true;
         drop(standing);
         drafts.iter().for_each(|it| self.cut(&it.manifest, &it.bytes, it.date));
     }
@@ -197,9 +197,10 @@ impl Writer {
             let is_far_ahead =
                 own.pieces.back().is_none_or(|it| had.number > it.number() + MOST_LEAD);
             if is_far_ahead || own.contradicts(had) {
-                standing.jump = Some(self.numbering.jump(clock::wall(), had.number));
+                standing.jump_beyond(self.numbering.index(), had.number);
             }
         }
+        standing.jump().into_iter().for_each(|it| self.numbering.jump_to(it));
         self.numbering.has_players |= standing.has_players;
         self.renditions[piece.rendition()].unsigned.push_back(self.numbering.add(piece));
     }

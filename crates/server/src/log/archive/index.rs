@@ -157,6 +157,12 @@ impl Index {
         })
     }
 
+    /// The highest number that any cut gives, of whichever term.
+    pub fn highest_cut(&self) -> Option<u32> {
+        let cuts = self.records.values().flat_map(|it| it.cuts.values());
+        cuts.filter_map(|(_, cut)| cut.numbers.first().copied()).max()
+    }
+
     /// The term of the generation that the broadcast has at `id`.
     pub fn term_at(&self, id: GenerationId) -> Option<Epoch> {
         let chain = self.lineage.chain_of(id.epoch);
