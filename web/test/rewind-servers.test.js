@@ -48,13 +48,14 @@ describe("rewinding", { concurrency: true }, () => {
       [...origin.flags.slice(0, -2), ...role],
       origin.began,
     );
-    const copies = `${standby.data}/rewind`;
-    await eventually(() => readdirSync(standby.data).includes("rewind"));
+    await eventually(() => readdirSync(standby.data).includes("backfill"));
     const bytesIn = (folder) =>
       readdirSync(folder).reduce((sum, it) => sum + statSync(`${folder}/${it}`).size, 0);
     await eventually(() => Date.now() - origin.began > 12_000);
     const sent = bytesIn(`${origin.data}/log`);
-    await eventually(() => bytesIn(copies) >= sent);
+    await eventually(
+      () => bytesIn(`${standby.data}/log`) + bytesIn(`${standby.data}/backfill`) >= sent,
+    );
     const lost = ((Date.now() - origin.began) / 1000) * FRAMES_PER_S;
     await origin.host.setCut(true);
     await origin.crash();

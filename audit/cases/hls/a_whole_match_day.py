@@ -48,7 +48,7 @@ time.sleep(20)
 site.stream("end derby")
 time.sleep(12)
 
-files = [it for side in "AB" for kind in ("log", "rewind") for it in Path(site.data(side)).rglob(f"{kind}/*.seg")]
+files = [it for side in "AB" for kind in ("log", "backfill") for it in Path(site.data(side)).rglob(f"{kind}/*.seg")]
 held = {n for it in files for n in frames_in(b"\0" + it.read_bytes())}
 whole = {n for n in held if held >= set(range(n - n % FPS, n - n % FPS + FPS))}
 if len(whole) < 50 * FPS:

@@ -19,14 +19,14 @@ def trial(name, mode):
     site.start("B")
     feed = Feed(FRAMES, site.inputs())
     feed.until(14)
-    site.kill("B")  # Each run begins another file of copies.
+    site.kill("B")  # Each run begins another file.
     site.start("B")
     feed.until(22)
     site.kill("A")
     feed.until(29)
     for it in (mode, 0o600):
         site.kill("B")
-        for copy in Path(site.data("B"), "rewind").glob("000000000000.seg"):
+        for copy in Path(site.data("B")).glob("*/000000000000.seg"):
             copy.chmod(it)
         site.start("B")
         get(site.url["B"] + "/rewind/lease")
