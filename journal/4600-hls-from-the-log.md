@@ -46,7 +46,8 @@ So an edition is no longer stored. It is a hash of where the past's runs end, an
 ## Who answers
 
 An origin that stands by now serves playlists and segments, but still holds no leases, or the two would each fill the budget.
-It used to forward the requests of an edge that could not reach the other ([2655](2655-an-edge-cut-off-from-the-origin.md)). Now nginx says so itself. Another cache cannot, and that is lost.
+It used to forward every request of an edge that the other did not hear. We first deleted that outright, which left a cache that can reach only the standby with nothing.
+Now it passes on only the question of the lease: always for a plain cache, and for our nginx once that says that the other origin has not answered.
 
 nginx waited 3 s for an answer about a player, and then 4 s for the playlist, which is longer than a player's three segments last. A second for each would have cut off honest answers, which can take 2 s when the budget is full.
 So it first asks for an answer within the second, and only after a 404 for a patient one.

@@ -128,6 +128,7 @@ impl Pipeline {
         let Some(sequel) = &mut self.ladder_sequel else { return };
         if origin.take_accepted_sequel() {
             sequel.begin();
+            self.hls.iter().for_each(HlsPackager::note_other_video);
         }
         for part in sequel.poll(clock::now(), has_ended) {
             self.feed_clocks[usize::from(part.rendition)].feed(origin, clock::now(), &part);

@@ -59,7 +59,7 @@ pub(super) fn shows(headers: &HeaderMap, password: impl FnOnce() -> String) -> b
 }
 
 /// Who is asking.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(in crate::gateway) struct Caller {
     /// The player's, even behind the edge.
     pub address: IpAddr,

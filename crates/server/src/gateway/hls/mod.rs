@@ -14,6 +14,7 @@ mod edition;
 mod first_looks;
 mod index;
 mod languages;
+mod lessor;
 mod listing;
 mod live;
 mod low_latency;
@@ -58,6 +59,7 @@ pub use self::admission::{AdmissionSecret, HlsAdmission};
 pub use self::authority::HlsAuthority;
 use self::first_looks::{FirstLooks, Look, WITHHELD_SEGMENTS};
 use self::index::Tag;
+use self::lessor::{Lessor, Question};
 use self::low_latency::LowLatency;
 use self::names::{Content, File, Secret, SegmentName, SegmentPath};
 use self::numbering::PLACEHOLDERS;
@@ -70,7 +72,7 @@ use self::segments::{Recipe, Segments};
 pub(super) use self::signpost::Signpost;
 use self::state::State;
 use super::Response;
-use super::refusal::refusal;
+use super::refusal::{NEVER_KEEP, refusal};
 use super::slow_work::once;
 use crate::clock;
 use crate::log::PastWatch;
@@ -97,6 +99,7 @@ struct Shared {
     playlists: Playlists,
     segments: Segments,
     admission: HlsAdmission,
+    lessor: Lessor,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
 }
@@ -122,6 +125,7 @@ impl Hls {
         Self(Arc::new(Shared {
             state: Arc::new(State::new(link.stream, secret, link.paid, folder.into(), copy)),
             admission: HlsAdmission::new(authority.admission),
+            lessor: Lessor::new(secret.seal()),
             authority,
             path: link.name.as_ref().map_or(String::new(), |it| format!("/{it}")),
             pair: link.standby.clone().map(|it| [link.origin.clone(), it]),
@@ -165,6 +169,14 @@ impl Hls {
                 let is_promised = request.is_in_edge_folder || !request.caller.is_edge;
                 (it, promised.filter(|_| is_promised))
             }),
+            (None, Err(())) if folder == lessor::FOLDER => {
+                // Boxed, so that other requests do not hold room for it.
+                let sealed =
+                    Box::pin(self.0.lessor.answer(name, async |it| self.decide(it).await)).await;
+                let reply =
+                    |it: Vec<u8>| reply::file("application/octet-stream", NEVER_KEEP, it.into());
+                sealed.map(|it| (reply(it), Some(Class::Edge))).ok_or(Refusal::NOT_FOUND)
+            }
             (None, Err(())) => {
                 let patience = if request.is_hurried { SHORT_HOLD } else { Duration::MAX };
                 let answer = timeout(patience, self.other(folder, request)).await;
@@ -177,20 +189,11 @@ impl Hls {
     async fn other(&self, folder: &str, request: &Request<'_>) -> Result<Response, Refusal> {
         let (shared, &Request { uri, caller, .. }) = (&self.0, request);
         if uri.path() == Self::MASTER || folder.starts_with('p') {
-            if let Some(referral) = self.refer(request) {
-                return referral;
-            }
-            let recipe = match request.segment() {
-                Some(path) => Some(self.recipe(path, request).await),
-                None => None,
+            let target = uri.path_and_query().ok_or(Refusal::NOT_FOUND)?.to_string();
+            return match self.refer(request, &target).await {
+                Some(referral) => referral,
+                None => self.decide(Question { target, caller }).await.ok_or(Refusal::NOT_FOUND),
             };
-            let exists = || recipe.as_ref().is_none_or(|it| it.is_ok());
-            let (answer, grant) =
-                shared.admission.get(uri, caller, exists).await.ok_or(Refusal::NOT_FOUND)?;
-            if let Some(Ok(recipe)) = recipe.filter(|_| grant.is_some_and(|it| !it.is_billed)) {
-                self.estimate_segment(&recipe, request);
-            }
-            return Ok(answer);
         }
         match &shared.low_latency {
             Some(_) if request.needs_lease && uri.path() == Self::PLAYLIST => {
@@ -220,15 +223,74 @@ impl Hls {
         }
     }
 
-    /// Sends whoever needs a lease to the other origin, while that holds the leases.
-    fn refer(&self, request: &Request<'_>) -> Option<Result<Response, Refusal>> {
-        let (standing, target) = (self.0.state.standing.lock(), request.uri.path_and_query()?);
-        let is_left_to_us = request.is_last_resort && standing.is_current(clock::now());
-        let site = standing.lessor(clock::now()).filter(|_| !is_left_to_us)?;
-        Some(match request.caller.is_edge {
-            true => Err(Refusal::NOT_FOUND),
-            false => Ok(reply::redirect(&format!("//{site}{target}"))),
-        })
+    /// Answers a join, or a cache's question about a player.
+    async fn decide(&self, Question { target, caller }: Question) -> Option<Response> {
+        let uri: hyper::Uri = target.parse().ok()?;
+        let path = uri.path().strip_prefix(Self::PREFIX)?.trim_end_matches(admission::QUESTION);
+        let recipe = match SegmentPath::parse(path) {
+            Some(path) => Some(self.recipe(path, caller).await),
+            None => None,
+        };
+        let exists = || recipe.as_ref().is_none_or(|it| it.is_ok());
+        let (answer, grant) = self.0.admission.get(&uri, caller, exists).await?;
+        if let Some(Ok(recipe)) = recipe.filter(|_| grant.is_some_and(|it| !it.is_billed)) {
+            self.estimate_segment(&recipe, caller);
+        }
+        Some(answer)
+    }
+
+    /// The answer to a `request` that needs a lease, while the other origin holds those. A player is sent
+    /// there. For a cache that may not reach it, we ask it for this `target`.
+    async fn refer(
+        &self,
+        request: &Request<'_>,
+        target: &str,
+    ) -> Option<Result<Response, Refusal>> {
+        let (site, is_current) = {
+            let standing = self.0.state.standing.lock();
+            (standing.lessor(clock::now())?.to_owned(), standing.is_current(clock::now()))
+        };
+        if !request.caller.is_edge {
+            return Some(Ok(reply::redirect(&format!(
+                "//{site}{}",
+                request.uri.path_and_query()?
+            ))));
+        }
+        if !(is_current && (request.is_from_plain_cache || request.is_last_resort)) {
+            return Some(Err(Refusal::NOT_FOUND));
+        }
+        let question = Question { target: target.into(), caller: request.caller };
+        Some(Box::pin(self.0.lessor.ask(&site, &question)).await.ok_or(Refusal::NOT_FOUND))
+    }
+
+    /// Whether the player whose `folder` this is may have a `file` in it. It may be sent to the other origin instead.
+    async fn admit(
+        &self,
+        folder: &str,
+        file: File,
+        request: &Request<'_>,
+    ) -> Result<Option<Response>, Refusal> {
+        match self
+            .refer(request, &format!("{}{}", request.uri.path(), admission::QUESTION))
+            .await
+            .transpose()?
+        {
+            Some(answer) if answer.status().is_success() => return Ok(None),
+            Some(answer) if answer.status().is_redirection() => return Ok(Some(answer)),
+            Some(answer) => return Err(Refusal::of_verdict(&answer)),
+            None => {}
+        }
+        let recipe = match request.segment() {
+            Some(path) => Some(self.recipe(path, request.caller).await),
+            None => None,
+        };
+        let grant = self.0.admission.admit(folder, file, request.caller).await;
+        let grant = grant
+            .map_err(|it| it.unless_missing(|| recipe.as_ref().is_none_or(|it| it.is_ok())))?;
+        if let Some(Ok(recipe)) = recipe.filter(|_| !grant.is_billed) {
+            self.estimate_segment(&recipe, request.caller);
+        }
+        Ok(None)
     }
 
     async fn playlist_in(
@@ -238,11 +300,8 @@ impl Hls {
         request: &Request<'_>,
     ) -> Result<Response, Refusal> {
         let (state, is_shared) = (&self.0.state, request.is_in_edge_folder);
-        if !is_shared {
-            if let Some(referral) = self.refer(request) {
-                return referral;
-            }
-            self.0.admission.admit(folder, file, request.caller).await?;
+        if !is_shared && let Some(referral) = self.admit(folder, file, request).await? {
+            return Ok(referral);
         }
         let is_first = if is_shared {
             request.uri.query() == Some("first")
@@ -309,14 +368,8 @@ impl Hls {
             None if !self.0.state.is_paid || request.is_from_plain_cache => {}
             None => return Err(PlayerRefusal::Ticket(Denial::Missing).into()),
             Some(player) => {
-                if let Some(referral) = self.refer(request) {
-                    return Ok((referral?, false));
-                }
-                let recipe = self.recipe(path, request).await;
-                let grant = self.0.admission.admit(player, path.file(), request.caller).await;
-                let grant = grant.map_err(|it| it.unless_missing(|| recipe.is_ok()))?;
-                if let Some(recipe) = recipe.ok().filter(|_| !grant.is_billed) {
-                    self.estimate_segment(&recipe, request);
+                if let Some(referral) = self.admit(player, path.file(), request).await? {
+                    return Ok((referral, false));
                 }
                 if request.is_from_plain_cache {
                     let shared = format!("../../{}/{}", path.folder, path.file());
@@ -328,8 +381,8 @@ impl Hls {
     }
 
     /// Adds to the edge's estimate a segment that a player with no lease has been let fetch there.
-    fn estimate_segment(&self, recipe: &Recipe, request: &Request<'_>) {
-        if let Some(rewind) = self.0.state.rewind.get().filter(|_| request.caller.is_edge) {
+    fn estimate_segment(&self, recipe: &Recipe, caller: Caller) {
+        if let Some(rewind) = self.0.state.rewind.get().filter(|_| caller.is_edge) {
             rewind.note_segment_at_edge(recipe.generations(), recipe.share());
         }
     }
@@ -350,7 +403,7 @@ impl Hls {
         {
             return Ok((reply::file(media_type, SEGMENT_LIFETIME, nothing.into()), false));
         }
-        let (recipe, archive) = (self.recipe(path, request).await?, state.archive().clone());
+        let (recipe, archive) = (self.recipe(path, request.caller).await?, state.archive().clone());
         let is_live = recipe.is_recent && state.standing.lock().is_on_air;
         let made = match state.rewind.get() {
             _ if is_live => self.0.segments.get(recipe, archive).await,
@@ -373,16 +426,12 @@ impl Hls {
         Ok((reply::file(media_type, lifetime, body), is_live))
     }
 
-    async fn recipe(
-        &self,
-        path: SegmentPath<'_>,
-        request: &Request<'_>,
-    ) -> Result<Recipe, Refusal> {
+    async fn recipe(&self, path: SegmentPath<'_>, caller: Caller) -> Result<Recipe, Refusal> {
         let (state, playlists) = (&self.0.state, &self.0.playlists);
         once(|| state.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
-        let deadline = Instant::now() + if request.caller.is_edge { SHORT_HOLD } else { HOLD };
+        let deadline = Instant::now() + if caller.is_edge { SHORT_HOLD } else { HOLD };
         loop {
-            let listing = playlists.listings.current(state, request.caller.is_after_end).await;
+            let listing = playlists.listings.current(state, caller.is_after_end).await;
             let listing = &listing.ok_or(PlayerRefusal::Busy)?;
             let languages = playlists.languages(listing, path.track.rendition.into());
             match Recipe::find(state, listing, &languages, path) {

@@ -8,6 +8,7 @@ use swarmcast_media::hls::Silence;
 use swarmcast_proto::{Epoch, MAX_RENDITIONS, SigningKey};
 
 use super::pieces::{Piece, TARGETS, digest};
+use crate::Seal;
 
 /// So many pieces share a folder, which lets a long playlist compress. It is about a minute.
 const PIECES_PER_FOLDER: u64 = 32;
@@ -208,6 +209,11 @@ impl Secret {
         hasher.update(purpose.as_bytes()).update(b"\0");
         numbers.into_iter().for_each(|it| _ = hasher.update(&it.to_be_bytes()));
         hasher
+    }
+
+    /// For what one origin asks the other.
+    pub fn seal(&self) -> Seal {
+        Seal(self.hash("seal", []).finalize().into())
     }
 
     /// The name of the segment of these `pieces`. Unless they are signed, a term goes with it.

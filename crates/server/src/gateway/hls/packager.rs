@@ -38,6 +38,7 @@ impl HlsPackager {
         *shared.state.standing.lock() = standing;
         driver.role_mut().set_hls_cutter(Box::new(Writer::new(shared.state.clone())));
         shared.admission.open(shared.authority.admission, driver.socket_mut().beneath().waker());
+        *shared.lessor.egress.lock() = Some(driver.socket_mut().egress().clone());
         let (rates, witness) = (Default::default(), witness.map(witness::start));
         Self { hls, rates, witness, has_ended: false, terms_expire_s: 0 }
     }

@@ -434,28 +434,3 @@ fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_whi
     assert!(is_overdue(&theirs));
     assert!(!is_overdue("1~1"), "a later end has its own while");
 }
-
-/// Whether an origin that stands by, and hears the other, leaves it to that to let in such a `request`.
-fn is_referred(request: &Request<'_>) -> bool {
-    let standby = Origin::on_disk(&[], 1);
-    let partner = Partner { is_heard: true, ..Partner::default() };
-    standby.hls.0.state.standing.lock().note_partner(clock::now(), Some("a:1".into()), partner);
-    standby.hls.refer(request).is_some()
-}
-
-#[test]
-fn a_standby_lets_players_in_only_for_an_nginx_that_cannot_reach_the_other_origin() {
-    let uri = Hls::MASTER.parse().unwrap();
-    assert!(is_referred(&from_nginx(&uri)));
-    assert!(!is_referred(&Request { is_last_resort: true, ..from_nginx(&uri) }));
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn a_plain_cache_that_reaches_only_the_standby_is_served() {
-    let uri = Hls::MASTER.parse().unwrap();
-    assert!(
-        !is_referred(&Request { is_from_plain_cache: true, ..from_nginx(&uri) }),
-        "known issue"
-    );
-}

@@ -64,6 +64,15 @@ impl Refusal {
         let headers = [(header::CACHE_CONTROL, "max-age=1"), (REFUSAL, &refusal)];
         respond(StatusCode::FORBIDDEN, &headers, Bytes::new())
     }
+
+    /// The reverse of [`Self::into_verdict`].
+    pub fn of_verdict(verdict: &Response) -> Self {
+        let read = || {
+            let (status, text) = verdict.headers().get(REFUSAL)?.to_str().ok()?.split_once(' ')?;
+            Some(Self { status: status.parse().ok()?, text: text.into() })
+        };
+        read().unwrap_or(Self::NOT_FOUND)
+    }
 }
 
 impl From<PlayerRefusal> for Refusal {

@@ -25,7 +25,7 @@ pub(in crate::gateway) struct Request<'a> {
     pub cached_tag: Option<&'a str>,
     /// This origin is the standby of the link.
     pub is_at_standby: bool,
-    /// Our nginx has asked the other origin in vain.
+    /// Our nginx has had no answer from the other origin.
     pub is_last_resort: bool,
     /// It will take an origin that has not answered within a second to have gone, and after a 404 asks again.
     pub is_hurried: bool,
