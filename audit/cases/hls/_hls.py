@@ -8,6 +8,7 @@ import http.client
 import json
 import os
 import re
+import signal
 import socket
 import subprocess as sp
 import sys
@@ -322,6 +323,16 @@ class Site:
 
     def kill(self, machine):
         stop(self.process[machine])
+
+    def strike(self, machine, fault):
+        """Does "kill", "pause" or "cut" to a machine for good. Any other fault is none."""
+        if fault == "kill":
+            self.kill(machine)
+        elif fault == "pause":
+            self.process[machine].send_signal(signal.SIGSTOP)
+        elif fault == "cut":
+            rule = "type filter hook output priority 0; policy drop;"
+            sh(f"{self.enter[machine]} nft 'table ip cut {{ chain out {{ {rule} }}; }}'")
 
     def inputs(self, port=9000):
         return [(self.ip[it], port) for it in ("AB" if self.pair else "A")]

@@ -5,23 +5,12 @@ The stream is paid for. Each player is scripted: it begins three segments from t
 """
 
 import re
-import signal
 import time
 
 from _hls import BINARY, FPS, Feed, Player, Site, clip, failed, sh, spans, together, verdict
 
 FRAMES = clip(40)
 LONGEST_STILL = 0.5
-
-
-def strike(site: Site, machine: str, fault: str) -> None:
-    if fault == "kill":
-        site.kill(machine)
-    elif fault == "pause":
-        site.process[machine].send_signal(signal.SIGSTOP)
-    elif fault == "cut":
-        rule = "type filter hook output priority 0; policy drop;"
-        sh(f"{site.enter[machine]} nft 'table ip cut {{ chain out {{ {rule} }}; }}'")
 
 
 def trial(machine: str, fault: str) -> bool:
@@ -40,7 +29,7 @@ def trial(machine: str, fault: str) -> bool:
     while (now := time.time()) < feed.began + 36:
         if now > feed.began + 17 and not has_struck:
             has_struck = True
-            strike(site, machine, fault)
+            site.strike(machine, fault)
         for nth, player in enumerate(players):
             wanted = shown[nth] + (now - last) * FPS
             shown[nth] = min(wanted, len(player.frames))

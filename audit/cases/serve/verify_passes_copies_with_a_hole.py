@@ -1,4 +1,4 @@
-"""The standby's only copy of a match is in `rewind`. One of its files goes missing from the middle. `verify` exits
+"""The standby's only copy of a match is in its log. One of its files goes missing from the middle. `verify` exits
 with 0,
 and `export` leaves out seconds of video without a word (P434, P435).
 
@@ -22,7 +22,8 @@ time.sleep(6)
 
 
 def trial(name, damage):
-    sh(f"cp -a {standby.data}/streams/derby {name} && {damage} {name}/rewind/000000000001.seg")
+    sh(f"cp -a {standby.data}/streams/derby {name}")
+    sh(f"rm -r {name}/copies && {damage} {name}/log/000000000001.seg")
     note = run("export", name, "--output", name + ".ts").stderr.strip()
     result = pictures_in(name), run("verify", name).returncode, note
     print(name, "has (pictures, verify's status, export's note):", result)

@@ -246,6 +246,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ),
         ("has_standby", link.standby.is_some().to_string()),
         ("connect_timeout", if link.standby.is_some() { "1s" } else { "2s" }.into()),
+        ("playlist_timeout", if link.standby.is_some() { "500ms" } else { "4s" }.into()),
         ("read_timeout", if link.standby.is_some() { "1s" } else { "4s" }.into()),
         ("hls_servers", servers_in_order(&link.origin, link.standby.as_deref(), 32)),
         ("player_servers", servers_in_order(&link.origin, link.standby.as_deref(), 256)),

@@ -78,8 +78,11 @@ use crate::clock;
 use crate::log::PastWatch;
 use crate::rewind::{self, Rewind};
 
-/// How long our nginx is kept waiting for live video, if there are two origins. After 1 s it turns to the other.
-const SHORT_HOLD: Duration = Duration::from_millis(500);
+/// How long our nginx is kept waiting for a live playlist, or for word of a player, if there are two origins.
+/// After 0.5 s it turns to the other. See journal 4600.
+const SHORT_HOLD: Duration = Duration::from_millis(150);
+/// The same for a segment, for which it waits 1 s.
+const SEGMENT_HOLD: Duration = Duration::from_millis(500);
 
 /// For a segment that players can go back to.
 const OLD_SEGMENT_LIFETIME: &str = "public, max-age=0, s-maxage=21600";
@@ -320,7 +323,8 @@ impl Hls {
             has_other_origin,
         };
         if let File::Playlist { track, is_replay, .. } = file {
-            wish.patience = if is_shared && has_other_origin { SHORT_HOLD } else { HOLD };
+            wish.patience =
+                if is_shared && has_other_origin && !is_replay { SHORT_HOLD } else { HOLD };
             wish.had = request.cached_tag.and_then(|it| Tag::parse(it, track.rendition.into()));
             state.standing.lock().has_players |= !is_replay;
         }
@@ -429,7 +433,7 @@ impl Hls {
     async fn recipe(&self, path: SegmentPath<'_>, caller: Caller) -> Result<Recipe, Refusal> {
         let (state, playlists) = (&self.0.state, &self.0.playlists);
         once(|| state.archive().is_loaded()).await.map_err(|_| PlayerRefusal::Busy)?;
-        let deadline = Instant::now() + if caller.is_edge { SHORT_HOLD } else { HOLD };
+        let deadline = Instant::now() + if caller.is_edge { SEGMENT_HOLD } else { HOLD };
         loop {
             let listing = playlists.listings.current(state, caller.is_after_end).await;
             let listing = &listing.ok_or(PlayerRefusal::Busy)?;

@@ -27,7 +27,7 @@ pub(in crate::gateway) struct Request<'a> {
     pub is_at_standby: bool,
     /// Our nginx has had no answer from the other origin.
     pub is_last_resort: bool,
-    /// It will take an origin that has not answered within a second to have gone, and after a 404 asks again.
+    /// It will take an origin that does not answer at once to have gone, and after a 404 asks again.
     pub is_hurried: bool,
 }
 
