@@ -361,7 +361,6 @@ pub fn assemble(
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_server_key(&server_key);
     let recent = swarmcast_server::log::recent(&folder, &stream);
-    recent.iter().for_each(|it| ingest.note_logged(it.bytes()));
     let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin, &recent);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {

@@ -176,6 +176,7 @@ impl IngestBuilder {
 
     /// Has what encoders and pipes deliver saved. Call it before adding subtitles or any input.
     pub fn save_through(&mut self, tap: InputTap) {
+        self.ingest.logged_sound = tap.logged_sound();
         self.ingest.tap = Some(tap);
     }
 

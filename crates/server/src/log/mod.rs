@@ -195,6 +195,8 @@ impl Log {
         self.space = Some(space.clone());
         self.segments.disk_mut().when_full(move || space.lock().make_room());
         self.saved_input = Some(writer);
+        let sound = tap.logged_sound();
+        recent(&self.folder.path, &self.stream).iter().for_each(|it| sound.note(it.bytes()));
         tap
     }
 

@@ -52,6 +52,7 @@ pub(super) struct News {
 /// No lock here is held while the disk is used.
 #[derive(Default)]
 pub(super) struct Shared {
+    pub logged_sound: swarmcast_media::LoggedSound,
     pub queue: Mutex<Queue>,
     /// Of encoders that are not on air. Nothing in it is ever `sent`.
     pub reserves: Mutex<Queue>,

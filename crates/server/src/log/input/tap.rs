@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use swarmcast_media::{HeaderKeeper, InputWarning, TsHandling};
+use swarmcast_media::{HeaderKeeper, InputWarning, LoggedSound, TsHandling};
 
 use super::queue::Shared;
 use super::record::{Content, Record, Session};
@@ -67,6 +67,11 @@ impl InputTap {
         let id = random.map_or(clock::wall().as_nanos() as u64, u64::from_le_bytes);
         let id = self.feed.map_or(id, |feed| u64::from(feed) << 32 | id >> 32);
         Session { id, input, handling, log_segment: self.log_segment }
+    }
+
+    /// Where the log has its sound. It has an earlier run's before any input is read, since an encoder may call at once.
+    pub fn logged_sound(&self) -> LoggedSound {
+        self.shared.logged_sound.clone()
     }
 
     /// The end of what an earlier run saved of this `input`, as a stream, and how long ago that came.
