@@ -366,7 +366,6 @@ pub fn assemble(
     let share_file = swarmcast_server::ShareFile::open(&folder, &mut origin);
     origin.set_server_key(&server_key);
     let recent = swarmcast_server::log::recent(&folder, &stream);
-    recent.iter().for_each(|it| ingest.note_logged(it.bytes()));
     let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin, &recent);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {

@@ -49,7 +49,7 @@ pub use generations::{Generations, Held, runs_held};
 use input::{InputTap, Sent, WriterThread};
 pub use past::{Past, PastWatch};
 pub use recent::recent;
-pub use replay::{has_log, replay, replay_segments, runs_by_segment};
+pub use replay::{has_log, replay, runs_by_segment};
 use segments::{Recovered, Segments};
 pub use shelf::{copies_in, generation_folders};
 use space::Space;
@@ -195,6 +195,8 @@ impl Log {
         self.space = Some(space.clone());
         self.segments.disk_mut().when_full(move || space.lock().make_room());
         self.saved_input = Some(writer);
+        let sound = tap.logged_sound();
+        recent(&self.folder.path, &self.stream).iter().for_each(|it| sound.note(it.bytes()));
         tap
     }
 

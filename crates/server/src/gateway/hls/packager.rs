@@ -38,6 +38,7 @@ impl HlsPackager {
         *shared.state.standing.lock() = standing;
         driver.role_mut().set_hls_cutter(Box::new(Writer::new(shared.state.clone())));
         shared.admission.open(shared.authority.admission, driver.socket_mut().beneath().waker());
+        *shared.lessor.egress.lock() = Some(driver.socket_mut().egress().clone());
         let (rates, witness) = (Default::default(), witness.map(witness::start));
         Self { hls, rates, witness, has_ended: false, terms_expire_s: 0 }
     }
@@ -69,6 +70,11 @@ impl HlsPackager {
             has_more: shared.state.archive().past() == Past::Behind,
         };
         shared.state.standing.lock().note_partner(now, site, partner);
+    }
+
+    /// The term that is beginning has video that this origin has encoded, and so keyframes at its own times.
+    pub fn note_other_video(&self) {
+        self.hls.0.state.standing.lock().has_other_video = true;
     }
 
     /// Whether players may have yet to fetch the end, which with no replay goes with the origin.
