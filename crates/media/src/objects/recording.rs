@@ -218,6 +218,12 @@ struct Interleaver {
 impl Interleaver {
     fn push(&mut self, segment: &Segment) -> Vec<Part> {
         let (demuxer, waiting) = &mut self.tracks[segment.kind as usize];
+        // Only the next packets would show that the last frame of MPEG-TS has ended.
+        if segment.bytes[0] != ts::SYNC {
+            let mut rest = Vec::new();
+            std::mem::take(demuxer).finish(&mut rest);
+            waiting.extend(rest);
+        }
         waiting.extend(segment.frames(demuxer));
         self.package(MAX_WAITING)
     }
