@@ -21,7 +21,7 @@ shrinking=(-O2 -ocimfs 0 -aimfs 0 -fimfs 0)
 # module PROFILE FLAGS FOLDER FILE CARGO_OPTION...
 module() {
     local build=(build --locked --profile "$1" --target "$target" "${@:5}")
-    local built=${CARGO_TARGET_DIR:-target}/$target/$1/$4 core=$3/core_bg.wasm
+    local built=${CARGO_TARGET_DIR:-target}/$target/$1/$4 core=$3/core_bg.wasm features=(--mvp-features)
     # A page cannot print where a panic was, and those places take 5 kB of its download.
     local -x RUSTC_BOOTSTRAP=1 RUSTFLAGS="-C target-cpu=mvp -Z location-detail=none $2"
     if [[ -d $(rustc --print target-libdir --target "$target") ]]; then
@@ -39,11 +39,13 @@ module() {
     # Its fallback address for the core is never used, but a site's bundler would look for the file.
     sed -i.bak 's/new URL(.*import\.meta\.url)/undefined/' "$3/core.js"
     if [[ $2 ]]; then
-        $wasm_opt --enable-simd "${in_library[@]}" "${shrinking[@]}" "$core" -o "$core"
+        features=(--enable-simd "${in_library[@]}")
     else
         $wasm_opt "${in_library[@]}" "${lowering[@]}" "$core" -o "$core"
-        $wasm_opt --mvp-features "${shrinking[@]}" "$core" -o "$core"
     fi
+    $wasm_opt "${features[@]}" "${shrinking[@]}" "$core" -o "$core"
+    node web/order-functions.js "$core"
+    $wasm_opt "${features[@]}" --reorder-functions-by-name "$core" -o "$core"
     touch "$3/done"
 }
 

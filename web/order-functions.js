@@ -1,0 +1,88 @@
+// `order-functions.js MODULE.wasm`: names the module's functions so that, sorted by name, each is beside one like it.
+// gzip looks back only 32 kB, so `wasm-opt --reorder-functions-by-name` then makes the download smaller. See journal 4853.
+
+import { appendFileSync, readFileSync } from "node:fs";
+
+const CODE_SECTION = 10;
+/** Two functions are as alike as the runs of this many bytes that they share. */
+const RUN_BYTES = 6;
+/** A run that more functions have than this says nothing of any two. */
+const COMMON = 40;
+
+/**
+ * Each function's code.
+ * @param {Buffer} module
+ */
+function bodiesOf(module) {
+  let at = 8;
+  const number = () => {
+    let value = 0;
+    for (let scale = 1; ; scale *= 128) {
+      value += scale * (module[at] & 127);
+      if (module[at++] < 128) return value;
+    }
+  };
+  const sized = () => {
+    const length = number();
+    return module.subarray(at, (at += length));
+  };
+  while (module[at++] !== CODE_SECTION) sized();
+  number();
+  return Array.from({ length: number() }, sized);
+}
+
+/**
+ * Goes from each function to the likest that is left.
+ * @param {Buffer[]} bodies
+ */
+function tour(bodies) {
+  const runs = bodies.map(
+    (body) =>
+      new Set(Array.from(body.subarray(RUN_BYTES - 1), (_, at) => body.readUIntLE(at, RUN_BYTES))),
+  );
+  /** @type {Map<number, number[]>} */
+  const holders = new Map();
+  runs.forEach((own, index) =>
+    own.forEach((run) => holders.get(run)?.push(index) ?? holders.set(run, [index])),
+  );
+  const [order, left] = [/** @type {number[]} */ ([]), new Set(bodies.keys())];
+  for (let last = 0; left.delete(last);) {
+    order.push(last);
+    /** @type {Map<number, number>} */
+    const likeness = new Map();
+    for (const run of runs[last]) {
+      const all = holders.get(run) ?? [];
+      for (const other of all.length < COMMON ? all.filter((it) => left.has(it)) : [])
+        likeness.set(other, (likeness.get(other) ?? 0) + 1 / Math.sqrt(runs[other].size + 20));
+    }
+    const [next = -1] = left;
+    [last] = [...likeness].reduce((best, it) => (it[1] > best[1] ? it : best), [next, 0]);
+  }
+  return order;
+}
+
+/** @type {(value: number) => number[]} */
+const leb128 = (value) => (value < 128 ? [value] : [128 | (value % 128), ...leb128(value >> 7)]);
+/** @type {(bytes: number[] | Buffer) => number[]} */
+const withLength = (bytes) => [...leb128(bytes.length), ...bytes];
+
+const path = process.argv[2];
+const module = readFileSync(path);
+const imported = WebAssembly.Module.imports(new WebAssembly.Module(module)).filter(
+  (it) => it.kind === "function",
+).length;
+const order = tour(bodiesOf(module));
+/** @type {number[][]} */
+const names = [];
+order.forEach(
+  (index, rank) =>
+    (names[index] = [
+      ...leb128(imported + index),
+      ...withLength(Buffer.from(`f${String(rank).padStart(6, "0")}`)),
+    ]),
+);
+const functionNames = [1, ...withLength([...leb128(names.length), ...names.flat()])];
+appendFileSync(
+  path,
+  Buffer.from([0, ...withLength([...withLength(Buffer.from("name")), ...functionNames])]),
+);
