@@ -1229,6 +1229,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4850. An Android library with no Android](4850-an-android-library.md)
 - [4851. Narrow paths, and translators](4851-narrow-paths-and-translators.md)
 - [4852. One loader for pages and apps](4852-one-loader-for-pages-and-apps.md)
+- [4853. Functions in order of likeness](4853-functions-in-order-of-likeness.md)
 - [4900. The shipped servers on many machines](4900-the-shipped-servers-on-many-machines.md)
 
 <!-- End of the list. -->
