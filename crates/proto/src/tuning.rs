@@ -91,6 +91,8 @@ pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 /// is poorer, so no longer.
 pub const OVERLOAD_TIME: TimeDelta = TimeDelta::secs(6);
 /// An origin that could not measure how far its feed lags the other's is taken to lag by up to this much.
+pub const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
+/// What `--max-feed-lag` is unless it is given: the skip at a change of encoder that nothing lines up exactly.
 pub const UNKNOWN_FEED_LAG: TimeDelta = TimeDelta::secs(8);
 
 /// A rendition this far behind another has stopped.

@@ -102,7 +102,8 @@ pub struct EncoderArgs {
     #[arg(long)]
     drop_late_encoder: bool,
     /// The most that one encoder can be behind another, be it a backup or the other origin's. A change
-    /// of encoder skips that much, unless the lag can be measured [default: 8, or 30 for the other origin's]
+    /// of encoder skips that much, unless the lag can be measured. A takeover skips more, up to 30,
+    /// unless their video bears this out [default: 8]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u8).range(..=30))]
     pub max_feed_lag: Option<u8>,
 }

@@ -85,7 +85,7 @@ fn a_standby_that_has_never_heard_the_origin_repeats_no_keyframe_that_was_played
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
         let lag = TimeDelta::millis(1_200);
         swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
-        swarm.run(TimeDelta::secs(15));
+        swarm.run(TimeDelta::secs(37));
         assert_all_follow(&swarm, STANDBY);
     }
 }
@@ -126,7 +126,7 @@ fn a_standby_whose_own_encoder_lags_repeats_nothing() {
     let (mut swarm, lag) = (pair_with(3, |_| {}), TimeDelta::millis(2_500));
     swarm.origin_at(STANDBY).0.role.set_max_feed_lag(TimeDelta::secs(8));
     let studio = swarm.origin_at(STANDBY).1;
-    studio.has_own_encoder = true;
+    (studio.has_own_encoder, studio.compared_lag) = (true, Some(lag));
     studio.connect_with_lag(lag);
     swarm.run(TimeDelta::secs(9));
     swarm.hosts.remove(&ORIGIN);
@@ -135,21 +135,27 @@ fn a_standby_whose_own_encoder_lags_repeats_nothing() {
 
 #[test]
 fn nor_does_one_that_is_parted_from_the_origin_or_has_never_heard_it() {
-    for (lag_ms, has_heard) in [(0, true), (4_000, true), (600, false), (4_000, false)] {
+    for (lag_ms, has_heard) in
+        [(0, true), (4_000, true), (600, false), (4_000, false), (20_000, false)]
+    {
         let mut swarm = pair_with(3, |_| {});
         let is_parted = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
         swarm.origin_at(STANDBY).0.role.set_max_feed_lag(TimeDelta::secs(8));
         let studio = swarm.origin_at(STANDBY).1;
         studio.has_own_encoder = true;
+        studio.compared_lag = has_heard.then_some(TimeDelta::millis(lag_ms));
         studio.connect_with_lag(TimeDelta::millis(lag_ms));
+        // The rig counts a feed's lag as lateness.
+        swarm.promises.late = (lag_ms > 4_000).then(Default::default);
         if has_heard {
             is_parted.set(false);
             swarm.run(TimeDelta::secs(9));
             is_parted.set(true);
         }
-        // The standby waits out the lag, and viewers who played on meanwhile wait again.
-        swarm.run(TimeDelta::secs(22));
+        // The standby waits out the lag, and viewers who played on meanwhile wait again. With no word
+        // from the origin, they wait for the longest that any lag can be.
+        swarm.run(TimeDelta::secs(if has_heard { 22 } else { 44 + lag_ms / 1_000 }));
         assert_all_follow(&swarm, STANDBY);
     }
 }
@@ -164,7 +170,7 @@ fn a_standby_that_is_not_told_how_far_its_encoder_can_lag_warns_and_repeats_noth
         studio.has_own_encoder = true;
         studio.connect_with_lag(TimeDelta::secs(lag_s));
         swarm.run(TimeDelta::secs(lag_s + 9));
-        assert!(swarm.origin_at(STANDBY).0.role.needs_max_feed_lag());
+        assert!(swarm.origin_at(STANDBY).0.role.is_feed_lag_unknown());
         swarm.promises.repeats = Some(0);
         match is_lost {
             true => drop(swarm.hosts.remove(&ORIGIN)),
@@ -226,10 +232,37 @@ fn a_standby_that_lags_by_more_than_it_is_told_repeats_nothing() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn nor_does_it_repeat_any_if_the_two_encoders_video_cannot_be_compared() {
     let mut swarm = lost_beside_an_unlike_encoder(14, Some(8), false);
-    assert_eq!(repeats_at_takeover(&mut swarm), 0, "known issue: it repeats the excess");
+    swarm.run(TimeDelta::millis(33_500));
+    assert_all_follow(&swarm, STANDBY);
+    assert_eq!(swarm.promises.repeats, Some(0));
+}
+
+#[test]
+fn nor_does_one_that_is_parted_over_a_silent_slate_which_then_ends() {
+    // It can go on from the log only if it has the same bytes.
+    for has_same_bytes in [true, false] {
+        let mut swarm = pair_with(2, |_| {});
+        swarm.start_origin(STANDBY, None, WALL_CLOCK);
+        (swarm.promises.late, swarm.promises.repeats) = (Some(Default::default()), Some(0));
+        swarm.origin_at(STANDBY).1.has_own_encoder = !has_same_bytes;
+        swarm.origin_at(STANDBY).1.connect_with_lag(TimeDelta::secs(14));
+        let show_slate = |swarm: &mut Swarm, origin, is_shown: bool| {
+            let studio = swarm.origin_at(origin).1;
+            studio.has_nothing_new = is_shown;
+            studio.loop_length = is_shown.then_some(KEYFRAME_INTERVAL);
+        };
+        [ORIGIN, STANDBY].into_iter().for_each(|it| show_slate(&mut swarm, it, true));
+        swarm.run(TimeDelta::secs(75));
+        cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        show_slate(&mut swarm, ORIGIN, false);
+        swarm.run(TimeDelta::secs(14));
+        show_slate(&mut swarm, STANDBY, false);
+        swarm.run(TimeDelta::secs(60));
+        swarm.assert_all_play();
+        assert_eq!(swarm.promises.repeats, Some(0), "{has_same_bytes}");
+    }
 }
 
 #[test]
@@ -238,7 +271,7 @@ fn a_standby_that_is_told_how_far_its_encoder_can_lag_skips_no_more_than_that() 
     swarm.start_origin(STANDBY, None, WALL_CLOCK);
     let (standby, studio) = swarm.origin_at(STANDBY);
     standby.role.set_max_feed_lag(TimeDelta::secs(1));
-    studio.has_own_encoder = true;
+    (studio.has_own_encoder, studio.compared_lag) = (true, Some(TimeDelta::secs(1)));
     studio.connect_with_lag(TimeDelta::millis(900));
     swarm.run(TimeDelta::secs(9));
     swarm.hosts.remove(&ORIGIN);
@@ -310,7 +343,10 @@ fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_t
     swarm.run(TimeDelta::secs(2));
     swarm.assert_all_play();
     swarm.hosts.remove(&ORIGIN);
-    assert_eq!(repeats_at_takeover(&mut swarm), 0);
+    swarm.promises.repeats = Some(0);
+    swarm.run(TimeDelta::secs(37));
+    assert_all_follow(&swarm, STANDBY);
+    assert_eq!(swarm.promises.repeats, Some(0));
 }
 
 /// The origin's feed is to lose the keyframe whose time is returned, and this much `before` it.

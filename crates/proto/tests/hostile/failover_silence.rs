@@ -195,7 +195,7 @@ fn heartbeats_that_are_released_ever_more_slowly_do_not_put_a_takeover_off_for_l
         let mut swarm = pair_with(3, |_| {});
         let (standby, studio) = swarm.origin_at(STANDBY);
         standby.role.set_max_feed_lag(TimeDelta::ZERO);
-        studio.has_own_encoder = has_own_encoder;
+        (studio.has_own_encoder, studio.compared_lag) = (has_own_encoder, Some(TimeDelta::ZERO));
         swarm.run(TimeDelta::millis(if has_own_encoder { 5_000 } else { 0 }));
         run_with_late_heartbeats(&mut swarm, &[ORIGIN], TimeDelta::secs(3), |time| time * 6);
         assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(cause));

@@ -17,11 +17,13 @@ fn a_standby_whose_encoder_is_replaced_by_one_with_more_delay_repeats_nothing() 
         let (standby, studio) = swarm.origin_at(STANDBY);
         (studio.has_own_encoder, studio.varies_sizes) = (true, false);
         studio.connect_with_lag(TimeDelta::secs(4));
+        // Decoding needs some seconds of the new source.
+        studio.compared_lag = was_its_own.then_some(TimeDelta::secs(4));
         standby.role.on_new_source();
         standby.role.set_max_feed_lag(TimeDelta::secs(8));
         swarm.run(TimeDelta::millis(4_000 + before_loss_ms));
         swarm.hosts.remove(&ORIGIN);
-        swarm.run(TimeDelta::secs(15));
+        swarm.run(TimeDelta::secs(if was_its_own { 15 } else { 37 }));
         assert_all_follow(&swarm, STANDBY);
     }
 }

@@ -16,6 +16,8 @@ use crate::rig::*;
 
 /// This long after the last fault, one origin broadcasts, and everyone plays or knows why not.
 const RECOVERY: TimeDelta = TimeDelta::secs(20);
+/// The same where viewers skip 30 s.
+const UNHEARD_RECOVERY: TimeDelta = TimeDelta::secs(42);
 /// The most that a feed lags.
 const LONGEST_LAG_MS: i64 = 2_000;
 
@@ -177,6 +179,14 @@ impl Sequence {
         (0..2).for_each(|nth| self.set_fault(nth, None));
         let swarm = &mut self.swarm;
         swarm.run(RECOVERY);
+        // Its viewers wait out the longest lag, if it has taken over without having heard the other.
+        let run = swarm.newest().id().epoch.run();
+        let mut signed = swarm.promises.durable.values().map(|it| it.manifest());
+        if signed.any(|it| it.id.epoch.run() == run && it.is_lag_unknown())
+            && !dark_viewers(swarm).is_empty()
+        {
+            swarm.run(UNHEARD_RECOVERY - RECOVERY);
+        }
         // The origin with more renditions takes over once it trusts its feed, which may be just now.
         if !dark_viewers(swarm).is_empty() && swarm.newest().id().seq < 70 {
             swarm.run(TimeDelta::secs(10));

@@ -18,7 +18,7 @@ const LOG_SPAN: TimeDelta = TimeDelta::secs(40);
 const MAX_BYTES: usize = 64 << 20;
 /// The log reaches us after its dates, and feeds jitter.
 const MARGIN: TimeDelta = TimeDelta::secs(1);
-/// From one try to the next: while the log that we have is short and has shown nothing, and from then on.
+/// From one try to the next: while what we have is short and has shown nothing, and from then on.
 const FIRST_REST: TimeDelta = TimeDelta::secs(2);
 const REST: TimeDelta = TimeDelta::secs(30);
 
@@ -27,6 +27,10 @@ const REST: TimeDelta = TimeDelta::secs(30);
 pub struct LogLag {
     own: Groups,
     logged: Groups,
+    /// The last answer, until either source changes.
+    lag: Option<TimeDelta>,
+    /// The date of the other origin's last change of source, or other leap of its clock.
+    leapt: Option<TimeDelta>,
     work: Option<JoinHandle<Option<TimeDelta>>>,
     rests_until: Option<Instant>,
 }
@@ -56,6 +60,11 @@ impl LogLag {
     /// Takes each generation of the other origin's.
     pub fn note_logged(&mut self, now: Instant, generation: &Generation) {
         let manifest = generation.manifest();
+        if let Some(leapt) = manifest.true_since()
+            && self.leapt.replace(leapt).is_none_or(|it| it.max(leapt) - it.min(leapt) > MARGIN)
+        {
+            (self.logged, self.lag, self.work, self.rests_until) = Default::default();
+        }
         if manifest.id.epoch.rendition == 0 {
             self.logged.push(now, generation.bytes(), manifest.keyframe, LOG_SPAN);
         }
@@ -63,20 +72,21 @@ impl LogLag {
 
     /// Our source has been replaced, so nothing that is known of it holds.
     pub fn forget_own(&mut self) {
-        (self.own, self.work, self.rests_until) = Default::default();
+        (self.own, self.lag, self.work, self.rests_until) = Default::default();
     }
 
-    /// The lag, when it has just been measured. It is measured from time to time while it `is_wanted`.
+    /// The lag, if that is known. It is measured from time to time while it `is_wanted`.
     pub fn poll(&mut self, now: Instant, is_wanted: bool) -> Option<TimeDelta> {
         if let Some(work) = self.work.take_if(|it| it.is_finished()) {
             let lag = work.join().expect("it does not panic");
-            let is_early = lag.is_none() && self.logged.span(now) < LOG_SPAN;
+            let is_early = lag.is_none()
+                && (self.logged.span(now) < LOG_SPAN || self.own.span(now) < OWN_SPAN);
             self.rests_until = Some(now + if is_early { FIRST_REST } else { REST });
-            return lag;
+            self.lag = lag.or(self.lag);
         }
-        if is_wanted && self.work.is_none() && self.rests_until.is_none_or(|it| it <= now) {
-            let both = [&self.own, &self.logged];
-            both.iter().all(|it| it.span(now) >= LEAST_SPAN).then_some(())?;
+        let both = [&self.own, &self.logged];
+        let is_ready = self.work.is_none() && both.iter().all(|it| it.span(now) >= LEAST_SPAN);
+        if is_wanted && is_ready && self.rests_until.is_none_or(|it| it <= now) {
             let [own, logged] = both.map(Groups::clone);
             self.work = Some(thread::spawn(move || {
                 let ((own, own_zero), (logged, logs_zero)) =
@@ -88,7 +98,7 @@ impl LogLag {
                 Some(own_zero - logs_zero + lags.max()? + MARGIN)
             }));
         }
-        None
+        self.lag
     }
 }
 

@@ -97,9 +97,7 @@ impl Pipeline {
         self.has_partner = has_partner;
         self.ladder_sequel.take_if(|_| !has_partner);
         self.continue_ladder(origin, false);
-        if let Some(lag) = self.log_lag.poll(clock::now(), origin.needs_compared_lag()) {
-            origin.on_compared_lag(lag);
-        }
+        origin.set_compared_lag(self.log_lag.poll(clock::now(), origin.needs_compared_lag()));
         for _ in 0..CHUNKS_PER_TURN {
             if !self.recorder.has_room() {
                 return Ok(self.hold_input());
@@ -328,11 +326,11 @@ fn pair_warnings(origin: &Origin) -> impl Iterator<Item = InputWarning> + use<> 
             std::process::id()
         ),
     });
-    let lag = origin.needs_max_feed_lag().then(|| InputWarning {
+    let lag = origin.is_feed_lag_unknown().then(|| InputWarning {
         code: "feed_lag_unknown",
         text:
             "Nothing shows how far apart the two origins' encoders are, so a takeover would skip \
-               30 s. Give both origins --max-feed-lag, and install ffmpeg, which compares their video."
+               30 s. Install ffmpeg on both and send them moving pictures, or feed both from one encoder."
                 .into(),
     });
     end.into_iter().chain(lag)

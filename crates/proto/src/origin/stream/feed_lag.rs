@@ -24,8 +24,6 @@ const LATEST: usize = 3;
 const OTHER_PHASE: TimeDelta = TimeDelta::millis(650);
 /// The other's feed has ended with ours if its last keyframe came no later than this after our last.
 const SAME_END: TimeDelta = TimeDelta::secs(3);
-/// A takeover begins no further than this before the other's last keyframe.
-const LONGEST_STEP_BACK: TimeDelta = TimeDelta::secs(3);
 /// Two copies of one keyframe keep their lag to within this.
 const SAME_MOMENT: TimeDelta = TimeDelta::millis(100);
 
@@ -57,7 +55,7 @@ pub(super) struct FeedLag {
     last_source: Option<LastSource>,
     pub sizes: FrameSizes,
     pub file: FileLag,
-    /// The operator's word on the most that our own feed lags.
+    /// The operator's word on the most that our own feed lags. It counts only beside a comparison.
     pub declared: Option<TimeDelta>,
     /// The most that it lagged when its video was last found in the log, by decoding both. See journal 4753.
     pub compared: Option<TimeDelta>,
@@ -138,7 +136,6 @@ impl FeedLag {
             now - TimeDelta::micros(age as i64)
         };
         heartbeat.keyframe.into_iter().for_each(|it| self.on_report(came(it.stamp), it));
-        self.sizes.partners_last = None;
         heartbeat.sizes.iter().for_each(|it| self.sizes.on_report(now, came(it.stamp), it));
         self.file.on_heartbeat(now, heartbeat);
         // No sizes are reported while we share an encoder, so none would show that it had changed.
@@ -177,16 +174,11 @@ impl FeedLag {
         self.fitting().min_by_key(|it| it.as_micros().abs())
     }
 
-    /// The most that fits and is within the bound, if every picture recurs. Over a still one, any does.
+    /// The most that fits and is believed, if every picture recurs. Over a still one, any does.
     fn most_in_a_loop(&self) -> Option<TimeDelta> {
         let is_known = self.file.get().is_some() || self.matches().next().is_some();
-        // A lag can repeat only what the other has had that was new.
-        let calm =
-            self.sizes.partners_last.zip(self.partners.back()).map(|(new, last)| last.came - new);
-        let bound = self.declared.unwrap_or(UNKNOWN_FEED_LAG);
-        let is_safe =
-            is_known || self.by_new_frames().is_some() || calm > Some(bound + LONGEST_STEP_BACK);
-        self.fitting().filter(|&it| !is_safe && it <= bound).max()
+        let is_safe = is_known || self.by_new_frames().is_some();
+        self.fitting().filter(|&it| !is_safe && it <= self.history).max()
     }
 
     /// The lag that fits, and that the sizes bear out.
@@ -253,18 +245,16 @@ impl FeedLag {
         self.measured().is_none() && self.has_other_encoder()
     }
 
-    /// Whether there are two encoders, and neither their video nor the operator says how far apart.
+    /// Whether there are two encoders, and nothing shows how far apart.
     pub fn is_unbounded(&self) -> bool {
-        self.declared.is_none() && self.at_worst() >= self.history
+        self.compared.is_none() && self.needs_comparison() && self.shares_none_of(LATEST)
     }
 
     /// The same as [`Self::get`], but the most that it can be if there are two encoders and nothing shows it, and the most that fits in a loop.
     pub fn at_worst(&self) -> TimeDelta {
-        // A keyframe or two may differ only because one of us has missed them.
-        let unknown = if self.shares_none_of(LATEST) { self.history } else { UNKNOWN_FEED_LAG };
         // What was compared may have been a film that each encoder had of its own, so it never shortens a skip below this.
         let least = self.declared.unwrap_or(UNKNOWN_FEED_LAG);
-        let most = self.compared.map_or(self.declared.unwrap_or(unknown), |it| it.max(least));
+        let most = self.compared.map_or(self.history, |it| it.max(least));
         let lag = self.measured().or(self.has_other_encoder().then_some(most));
         lag.unwrap_or_default().max(self.most_in_a_loop().unwrap_or_default())
     }

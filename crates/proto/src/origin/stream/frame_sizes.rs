@@ -72,8 +72,6 @@ pub(super) struct FrameSizes {
     searched: Option<Instant>,
     /// By the latest fit that was believed. It is negative if our feed is the earlier.
     pub lag: Option<TimeDelta>,
-    /// When the other's last frame came, if its latest report had no more to tell of.
-    pub partners_last: Option<Instant>,
 }
 
 /// How much later than in `others` the same pictures are in `frames`, if their sizes show that.
@@ -114,7 +112,6 @@ impl FrameSizes {
     /// Takes in the other's `report`, whose last frame `came` then by our clock.
     pub fn on_report(&mut self, now: Instant, came: Instant, report: &SizeReport) {
         let new = report.count.wrapping_sub(self.partners.count) as i16;
-        self.partners_last = (new == 0).then_some(came);
         if usize::from(new.unsigned_abs()) > NEW_IN_A_REPORT * 16 {
             // It has restarted, has a new source, or has not been heard for a while.
             self.partners = Series { frames: VecDeque::new(), count: report.count };

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use crate::tuning::{HANDOVER, SKEW, UNKNOWN_FEED_LAG};
+use crate::tuning::{HANDOVER, LONGEST_FEED_LAG, SKEW};
 use crate::viewer::event::{Event, SkipReason};
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, TimeDelta};
 
@@ -135,7 +135,7 @@ impl Splicer {
         let is_it = |&(id, at): &_| manifest.picture_id() == Some(id) && now - at < NAME_MEMORY;
         let may_be_older = manifest.is_lag_unknown()
             && last.position.0.is_standby() != run.is_standby()
-            && now - delay - UNKNOWN_FEED_LAG < last.at - last.delay;
+            && now - delay - LONGEST_FEED_LAG < last.at - last.delay;
         may_be_older || self.names.iter().any(is_it)
     }
 
