@@ -10,6 +10,8 @@ use crate::rig::internet::{Host, Internet};
 use crate::rig::{Encoder, Process, Rig, Viewer, watch_on};
 
 const FAULT_TIME: Duration = Duration::from_secs(4);
+/// Until then an app still has some of the cushion that it starts with, which would hide any pause.
+const SETTLING_TIME: Duration = Duration::from_secs(52);
 
 struct Server {
     host: Host,
@@ -50,7 +52,8 @@ fn assert_unseen(longest_ms: u64, fault: impl FnOnce(&Server, &Server)) {
         });
         let encoder = Encoder::start_both([&mut origin.process, &mut standby.process]);
         let viewers = [(); 4].map(|()| internet.server("12mbit").viewer(&rig.link(), ""));
-        watch_on(&viewers, 40);
+        watch_on(&viewers, 1);
+        sleep(SETTLING_TIME);
 
         let since_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         fault(&origin, &standby);
@@ -146,7 +149,9 @@ fn a_standby_that_is_killed_costs_no_frame() {
 #[test]
 fn an_origin_whose_disk_hangs_costs_no_frame() {
     assert_unseen(1_500, |origin, standby| {
-        let mut strace = Command::new("strace");
+        // It finds the threads in /proc, which must be that of this namespace.
+        let mut strace = Command::new("unshare");
+        strace.args(["--mount-proc", "strace"]);
         strace.args("-f -qq -e trace=fdatasync -e inject=fdatasync:delay_enter=4s -p".split(' '));
         let _strace = Process::spawn(strace.arg(origin.process.child.id().to_string()));
         standby.process.wait_to_say("disk had stopped writing");

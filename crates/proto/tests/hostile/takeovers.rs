@@ -158,7 +158,8 @@ fn longest_still(swarm: &Swarm, viewer: SocketAddr, since: Instant) -> TimeDelta
 fn assert_unseen(at: SocketAddr, fault: Fault, longest_ms: i64) {
     for (offset_ms, apps) in (0..1_000).step_by(170).zip([1, 4, 12].repeat(2)) {
         let mut broadcast = Broadcast::new(apps, 0.0, offset_ms as u64);
-        broadcast.swarm.run(TimeDelta::millis(offset_ms));
+        // The cushion that a viewer starts with would hide a pause.
+        broadcast.swarm.run(TimeDelta::secs(50) + TimeDelta::millis(offset_ms));
         let since = broadcast.swarm.now;
         for (fault, span_s) in [(Some(fault), 5), (None, 8)] {
             broadcast.set_fault(at, fault);
