@@ -83,7 +83,9 @@ fn longest_still_ms(
 ) -> u64 {
     let (mut delay_ms, mut longest_ms) = (0, 0);
     for event in viewer.played() {
-        let next_ms = event.unix_ms - made_at_ms(output.split_off(..event.bytes.unwrap()).unwrap());
+        // The programme repeats, so a generation alone may be in it twice.
+        let next_ms = event.unix_ms - made_at_ms(output);
+        output = &output[event.bytes.unwrap()..];
         if event.unix_ms < since_ms {
             delay_ms = next_ms;
         }

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swarmcast_proto::edge::HttpSources;
-use swarmcast_proto::{Instant, Lineage, Rate, TakeoverCause, TimeDelta};
+use swarmcast_proto::{Instant, Lineage, Rate, TakeoverCause, TimeDelta, UNKNOWN_FEED_LAG};
 
 use crate::failover::{active, assert_all_follow, cut, pair, pair_with, terms};
 use crate::failover_progress::{end_alone_after, ended, finish};
@@ -282,6 +282,18 @@ fn an_origin_that_is_lost_just_before_the_end_costs_none_of_the_last_frames() {
 }
 
 #[test]
+fn an_origin_that_is_lost_with_all_its_viewers_leaves_no_hole_in_the_log() {
+    let mut swarm = pair_with(4, |_| {});
+    let lost = [&swarm.audience[..], &[ORIGIN]].concat();
+    swarm.hosts.retain(|at, _| !lost.contains(at));
+    swarm.audience.clear();
+    swarm.run(TimeDelta::secs(12));
+    assert_eq!(active(&swarm), [STANDBY]);
+    let logged = Vec::from_iter(swarm.promises.synced.values());
+    assert!(logged.iter().all(|it| it.id().epoch == logged[0].id().epoch));
+}
+
+#[test]
 fn a_standby_whose_clock_drifts_dates_video_as_the_origin_did() {
     for slow in ORIGINS {
         let mut swarm = pair_with(1, |_| {});
@@ -341,6 +353,10 @@ fn drawn_takeover(seed: u64) {
     ORIGINS.into_iter().for_each(|at| run(&mut broadcast, at, None));
     let swarm = &mut broadcast.swarm;
     swarm.run(TimeDelta::secs(12));
+    // An origin that has hardly heard the other cannot tell how far its feed lags, and viewers wait that out.
+    let lags = swarm.promises.synced.values().map(|it| it.manifest().feed_lag());
+    let lag = lags.max().filter(|&it| it > UNKNOWN_FEED_LAG);
+    swarm.run(lag.unwrap_or_default());
     assert_eq!(active(swarm).len(), 1);
     swarm.assert_all_play();
     for viewer in &swarm.audience {
