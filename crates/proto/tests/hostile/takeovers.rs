@@ -294,6 +294,19 @@ fn an_origin_that_is_lost_with_all_its_viewers_leaves_no_hole_in_the_log() {
 }
 
 #[test]
+fn a_standby_that_has_missed_seconds_of_the_feed_and_the_log_does_not_keep_viewers_waiting() {
+    let mut swarm = pair_with(2, |_| {});
+    swarm.host(STANDBY).paused = true;
+    swarm.run(TimeDelta::secs(7));
+    swarm.hosts.remove(&ORIGIN);
+    swarm.host(STANDBY).paused = false;
+    swarm.host(STANDBY).socket.clear();
+    swarm.origin_at(STANDBY).1.lose_backlog();
+    swarm.run(TimeDelta::secs(4));
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
 fn a_standby_whose_clock_drifts_dates_video_as_the_origin_did() {
     for slow in ORIGINS {
         let mut swarm = pair_with(1, |_| {});

@@ -9,7 +9,7 @@ use swarmcast_proto::wire::{
 };
 use swarmcast_proto::{Event, TimeDelta};
 
-use crate::failover::{assert_all_follow, pair, pair_with};
+use crate::failover::{assert_all_follow, pair_with};
 use crate::rig::*;
 
 /// Loses every request for the time that is sent to a server. Returns who has sent them.
@@ -51,9 +51,9 @@ fn have_signed(swarm: &mut Swarm, root: TimeNonce) -> SignedTime {
 #[test]
 fn everyone_plays_the_standbys_video_without_asking_anybody_for_its_time() {
     for offset_ms in (0..1_000).step_by(250) {
-        let mut swarm = pair();
+        let mut swarm = pair_with(0, |_| {});
         swarm.join_with_no_peers();
-        swarm.gather(0);
+        swarm.gather(8);
         swarm.run(TimeDelta::millis(offset_ms));
         let askers = lose_time_requests(&mut swarm);
         swarm.origin_at(STANDBY).0.rewrite = Some(Box::new(|message| {
@@ -194,8 +194,9 @@ fn a_reading_of_an_origin_that_has_since_been_frozen_does_not_date_the_standbys_
     swarm.promises.late = Some(Default::default());
     swarm.run(TimeDelta::millis(2_500));
     let newcomer = swarm.join();
-    swarm.run(TimeDelta::secs(6));
+    swarm.run(TimeDelta::secs(3));
     assert!(swarm.stats(newcomer).parents > 1);
+    swarm.run(TimeDelta::secs(3));
     assert_eq!(swarm.hosts[&newcomer].played().count(), 0);
 }
 
