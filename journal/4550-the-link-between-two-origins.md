@@ -11,9 +11,10 @@
 | A key for each run, from the stream's secret key | Chosen. It has no forward secrecy, but whoever has that key can read the disk too. |
 | A window, with a timeout that sends again | Not built. It stalls on a link that is cut one way, which is just when the standby is about to need the log. A chunk is sent again only once a later packet has been confirmed without it. |
 
-**Its share.** The live copy comes after only a swarm's essential seeding. Behind growth it would get nothing at the peak, where a takeover matters most.
+**Its share.** Up to a third of the cap, the live copy comes after only leases and the two copies that start a swarm. Behind growth it would get nothing at the peak, where a takeover matters most.
 It first came behind what viewers claim as vital too, and that failed. Under a cap of six copies, viewers who had lost the standby as a parent claimed 2.7. That left the copy 0.7, so the standby never had anything to give them again.
 And by giving up on each generation after 4 s, it then sent the start of each and the end of none. Now it gives up on all that waits, and goes on from the newest.
+Next it came behind what admitted viewers are owed. Twelve who upload nothing, under a cap of six copies, then left the standby without 13 s of 40.
 Backfill has 3% of the cap, and otherwise half of what nobody asks for.
 
 **A line that is slower than the cap** is found by the round trip, as LEDBAT does. These are from the unit tests, with 1 Mbit/s of video and a round trip of 40 ms. The first two columns are a backfill on a line of 3 Mbit/s.

@@ -11,6 +11,8 @@ use crate::params::LedgerParams;
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX / 2);
 /// Backfill has this share of the cap however many are waiting to watch.
 const LEAST_BACKFILL_SHARE: f64 = 0.03;
+/// The copy may take this much of the cap from viewers who have nowhere else to get the stream.
+const SURE_COPY_SHARE: f64 = 1.0 / 3.0;
 /// How many demands each swarm makes.
 const STEPS: usize = 4;
 
@@ -42,6 +44,8 @@ pub(super) struct Demands<'a> {
     /// What has lately gone to the tracker's replies, to pages and to browsers' handshakes.
     pub joins: Rate,
     pub swarms: &'a [SwarmNeeds],
+    /// The part of their essential needs without which they would not have the stream at all.
+    pub sources: Rate,
     pub copy: CopyDemand,
 }
 
@@ -110,17 +114,25 @@ impl Demands<'_> {
         })
     }
 
+    fn essential(&self) -> Rate {
+        self.swarms.iter().map(|swarm| swarm.essential).sum()
+    }
+
+    /// What the copy is sure of. It always leaves the swarms their sources. Up to a share of the cap it
+    /// goes before the other needs of viewers, whom the other origin can feed once it has the copy.
+    fn least_copy(&self) -> Rate {
+        let backfill = if self.copy.has_backlog { LEAST_BACKFILL_SHARE } else { 0.0 };
+        let joins = self.capacity.scaled(self.params.least_join_share);
+        let free = self.capacity.less(self.promised + joins);
+        let sure = self.capacity.scaled(SURE_COPY_SHARE).min(free.less(self.sources));
+        (self.copy.live + self.capacity.scaled(backfill)).min(sure.max(free.less(self.essential())))
+    }
+
     /// What each would get, if joins and new leases asked for this much.
     fn serve(&self, joins: Rate, leases: Rate) -> Ledger {
         use Priority::*;
         let least_joins = joins.min(self.capacity.scaled(self.params.least_join_share));
-        let least_backfill = if self.copy.has_backlog { LEAST_BACKFILL_SHARE } else { 0.0 };
-        let least_copy = self.copy.live + self.capacity.scaled(least_backfill);
-        // The copy leaves the swarms their source. It goes before what viewers merely claim to need,
-        // which may be false, and which the other origin can give them once it has the copy.
-        let essential = self.swarms.iter().map(|swarm| swarm.essential).sum();
-        let raises = self.capacity.less(self.promised).less(essential);
-        let least_copy = least_copy.min(raises.less(least_joins));
+        let least_copy = self.least_copy();
         let mut demands = vec![
             Demand::new(Promised, self.promised),
             Demand::new(Essential, least_joins),
@@ -138,6 +150,7 @@ impl Demands<'_> {
         };
         let swarms = sum_by_swarm(swarms);
         let joins = least_joins + more_joins;
+        let raises = self.capacity.less(self.promised).less(self.essential());
         let copy = copy + (backfill + idle).scaled(0.5);
         Ledger { swarms, idle, lacking: Vec::new(), joins, leases, raises, copy }
     }
@@ -169,6 +182,7 @@ mod tests {
             promised: mbps(promised),
             joins: mbps(joins),
             swarms: &[swarm],
+            sources: Rate::ZERO,
             copy: CopyDemand::default(),
         };
         let Ledger { swarms, idle, joins, leases, .. } = demands.ledger();
@@ -200,8 +214,9 @@ mod tests {
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
             let (promised, joins) = (Rate::ZERO, Rate::ZERO);
             let swarms = &[swarm(counted, 1.0), swarm(0, 3.0)];
-            let copy = CopyDemand::default();
-            let ledger = Demands { params, capacity, promised, joins, swarms, copy }.ledger();
+            let (sources, copy) = Default::default();
+            let ledger =
+                Demands { params, capacity, promised, joins, swarms, sources, copy }.ledger();
             [ledger.swarms[0], ledger.swarms[1], ledger.lacking[0]].map(Rate::as_kbps)
         };
         assert_eq!([shares(0), shares(50), shares(120)], [[30, 70, 0], [60, 40, 0], [90, 10, 30]]);
@@ -209,18 +224,21 @@ mod tests {
 
     #[test]
     fn the_live_copy_comes_after_only_a_swarms_source_and_backfill_after_all_else() {
-        let shares = |essential, growth| {
-            let [essential, growth, live, in_use] = [essential, growth, 10, 50].map(Rate::kbps);
+        let shares = |sources, essential, growth| {
+            let [sources, essential, growth, live, in_use] =
+                [sources, essential, growth, 10, 50].map(Rate::kbps);
             let (counted, vital) = (Rate::ZERO, growth.less(essential));
             let swarms =
                 &[SwarmNeeds { essential, counted, growth, comfort: growth, vital, weight: 1.0 }];
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
             let (promised, joins) = (Rate::ZERO, Rate::ZERO);
             let copy = CopyDemand { live, has_backlog: true, in_use };
-            let ledger = Demands { params, capacity, promised, joins, swarms, copy }.ledger();
+            let ledger =
+                Demands { params, capacity, promised, joins, swarms, sources, copy }.ledger();
             [ledger.swarms[0], ledger.copy].map(Rate::as_kbps)
         };
-        assert_eq!([shares(96, 96), shares(45, 500), shares(7, 7)], [[96, 4], [87, 13], [7, 53]]);
+        let crowded = [shares(86, 96, 96), shares(20, 96, 96), shares(20, 45, 500)];
+        assert_eq!((crowded, shares(7, 7, 7)), ([[96, 4], [87, 13], [87, 13]], [7, 53]));
     }
 
     #[test]

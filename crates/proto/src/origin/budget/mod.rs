@@ -147,7 +147,8 @@ impl Budget {
         let kept = promised.min(capacity.less(sources));
         let needs = Vec::from_iter(swarms.iter().map(|it| it.needs));
         let ledger =
-            Demands { params, capacity, promised: kept, joins, swarms: &needs, copy }.ledger();
+            Demands { params, capacity, promised: kept, joins, swarms: &needs, sources, copy }
+                .ledger();
         let frontend = FrontendShare {
             joins: ledger.joins,
             promised,
