@@ -24,7 +24,8 @@ Backfill has 3% of the cap, and otherwise half of what nobody asks for.
 | Grow by half in each 200 ms, and cut to 0.7 | 56 ms | Not read | The live copy queued over 600 ms on a line of 0.7 Mbit/s. |
 | Grow by 6% for 10 s after a cut | Under 40 ms | Under 400 ms | With 60 ms of jitter and 10% loss, a backfill did not end in 120 s. It took jitter for a queue. |
 | Allow for jitter, as RFC 3550 measures it | Under 40 ms | 501 ms | A growing queue passed for jitter. |
-| Measure jitter by falls alone, and grow by 35% | Under 40 ms | Under 400 ms | Nothing |
+| Measure jitter by falls alone, and grow by 35% | Under 40 ms | Under 400 ms | A line of 0.4 Mbit/s that drops and does not queue lost 36% of the packets. Loss was judged over 100 chunks, which took 2 s. |
+| Judge loss as soon as it is clear, cut from what was delivered, and ignore it below 0.2 Mbit/s | Under 40 ms | Under 400 ms | That line still loses about a tenth. |
 
 **What it costs,** on real processes on loopback, with one feed of 6 Mbit/s for 30 s. These count IP bytes, heartbeats included, from one run.
 

@@ -10,8 +10,11 @@ const INTERVAL: TimeDelta = TimeDelta::millis(200);
 const BASE_PERIOD: TimeDelta = TimeDelta::secs(60);
 const SHORT_QUEUE: TimeDelta = TimeDelta::millis(30);
 const LONG_QUEUE: TimeDelta = TimeDelta::millis(100);
-/// A line that drops packets and queues none shows itself by losing more than this share of so many.
-const HEAVY_LOSS: f64 = 0.15;
+/// A line that drops packets and queues none shows itself by losing clearly more than this share.
+const USUAL_LOSS: f64 = 0.1;
+/// Below this rate losses are too few to judge by, and are hardly the copy's doing.
+const LEAST_LOSSY_RATE: Rate = Rate::kbps(200);
+/// Losses are counted afresh after so many chunks.
 const LOSS_SAMPLE: usize = 100;
 const CUT: f64 = 0.7;
 const GROWTH: f64 = 1.35;
@@ -100,17 +103,23 @@ impl Pace {
         if now - self.base_began > BASE_PERIOD {
             (self.base, self.base_began) = ([NO_SAMPLE, self.base[0]], now);
         }
-        let mut is_lossy = false;
-        if self.sent_chunks >= LOSS_SAMPLE {
-            is_lossy = self.lost_chunks as f64 > self.sent_chunks as f64 * HEAVY_LOSS;
+        if self.limit < LEAST_LOSSY_RATE {
             (self.sent_chunks, self.lost_chunks) = (0, 0);
         }
-        let cut = self.limit.min(self.sent_rate).scaled(CUT).max(LEAST_RATE);
+        // Two standard deviations tell a heavy loss from a few chunks, and a light one from many.
+        let usual = self.sent_chunks as f64 * USUAL_LOSS;
+        let is_lossy = self.lost_chunks as f64 > usual + 2.0 * usual.sqrt() + 1.0;
+        let lost_share = (self.lost_chunks as f64 / self.sent_chunks.max(1) as f64).min(0.5);
+        if is_lossy || self.sent_chunks >= LOSS_SAMPLE {
+            (self.sent_chunks, self.lost_chunks) = (0, 0);
+        }
+        let delivered = self.limit.min(self.sent_rate).scaled(1.0 - lost_share);
+        let cut = delivered.scaled(CUT).max(LEAST_RATE);
         if queue > SHORT_QUEUE || is_lossy {
             let is_long = queue.min(earlier_queue) > LONG_QUEUE;
             self.limit = if is_long { cut } else { cut.max(live.min(self.limit)) };
             self.last_cut = now;
-        } else {
+        } else if lost_share < USUAL_LOSS * 1.5 {
             let most = self.sent_rate.max(live).scaled(UNTRIED).max(FIRST_LIMIT);
             let growth = if is_cautious { CAUTIOUS_GROWTH } else { GROWTH };
             self.limit = self.limit.scaled(growth).min(most);

@@ -41,6 +41,9 @@ struct Pair {
     loss: f64,
     jitter_ms: i64,
     line: Rate,
+    /// The line drops what exceeds its rate, but for a burst, and delays nothing.
+    is_policed: bool,
+    dropped: usize,
     rng: ChaCha8Rng,
 }
 
@@ -49,8 +52,17 @@ impl Pair {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let ends = [(); 2].map(|()| End::new(&mut rng, at(0), MemoryDisk::default()));
         let line = Rate::kbps(1_000_000);
-        let mut pair =
-            Self { now: at(0), ends, flying: vec![], loss: 0.0, jitter_ms: 0, line, rng };
+        let mut pair = Self {
+            now: at(0),
+            ends,
+            flying: vec![],
+            loss: 0.0,
+            jitter_ms: 0,
+            line,
+            is_policed: false,
+            dropped: 0,
+            rng,
+        };
         pair.run_ms(300);
         pair
     }
@@ -90,11 +102,16 @@ impl Pair {
                 let Some(TrackerMessage::Copy(packet)) = TrackerMessage::parse(&bytes) else {
                     panic!("it sends nothing else");
                 };
-                end.line_free =
-                    end.line_free.max(now) + self.line.time_for(bytes.len() as u64 + 29);
-                let jitter = TimeDelta::millis(self.rng.random_range(0..=self.jitter_ms));
-                if !end.is_mute && !self.rng.random_bool(self.loss) {
-                    self.flying.push((end.line_free + LATENCY + jitter, 1 - side, packet));
+                if self.is_policed && end.line_free - now > self.line.time_for(8_000) {
+                    self.dropped += 1;
+                } else {
+                    let bytes = bytes.len() as u64 + 29;
+                    end.line_free = end.line_free.max(now) + self.line.time_for(bytes);
+                    let leaves = if self.is_policed { now } else { end.line_free };
+                    let jitter = TimeDelta::millis(self.rng.random_range(0..=self.jitter_ms));
+                    if !end.is_mute && !self.rng.random_bool(self.loss) {
+                        self.flying.push((leaves + LATENCY + jitter, 1 - side, packet));
+                    }
                 }
                 end.sent.push((now, bytes));
             }
@@ -293,6 +310,19 @@ fn backfill_keeps_the_queue_of_a_thin_line_short_and_still_uses_it() {
     assert!(queues[10_000] < TimeDelta::millis(40), "{:?}", queues[10_000]);
     assert!(queues[19_999] < TimeDelta::millis(400), "{:?}", queues[19_999]);
     assert!(pair.ends[1].labels().len() > 350, "{}", pair.ends[1].labels().len());
+}
+
+#[test]
+fn backfill_seldom_overruns_a_line_that_drops_packets_and_queues_none() {
+    let mut pair = after_a_loss_of_seconds(60);
+    pair.stop_recording();
+    (pair.line, pair.is_policed) = (Rate::kbps(400), true);
+    pair.run_ms(5_000);
+    (pair.dropped, pair.ends[0].sent) = Default::default();
+    pair.run_ms(60_000);
+    let (sent, held) = (pair.ends[0].sent.len(), pair.ends[1].labels().len());
+    println!("{} of {sent} were dropped, and {held} came", pair.dropped);
+    assert!(pair.dropped * 10 < sent && held > 120);
 }
 
 #[test]
