@@ -50,12 +50,31 @@ On real processes behind nginx, with a full edge and a queue, one server lost po
 | The standby | 10 | 0 | 0.5 | 3.9 |
 | The open tracker | 9 | 0 | 0.5 | 3.5 |
 
-No player was told `full`. The long gaps were not traced.
+No player was told `full`. The long gaps were not traced. These runs and those below were made before takeovers went by terms.
+
+The leagues were simulated with 150 viewers at half the rates, on seeds 21 to 23, which were not tuned on. 0.6 lacks [4350](4350-a-dead-servers-share.md) too.
+
+| Scenario | Figure | 0.6 | Now |
+|---|---|---|---|
+| `league-faults` | `served` | 0.977, 0.990, 0.990 | 0.990, **0.984,** 0.990 |
+| | `quality` | 0.744, 0.761, 0.745 | 0.762, 0.763, 0.771 |
+| `league` | `served` | 0.9983, 0.9975, 0.9982 | 0.9994, 0.9992, 0.9988 |
+| | `quality` | 0.923, 0.926, 0.926 | 0.922, 0.942, 0.928 |
+| `league-tight` | `quality` | 0.584, 0.629, 0.629 | 0.591, 0.623, 0.634 |
+| | `stalled` | 0.0032, 0.0025, 0.0019 | **0.0062,** 0.0019, **0.0083** |
+
+**One run of `league-faults` at full size, on seed 3, was worse than after 4350:** `served` 0.981 against 0.988, `quality` 0.689 against 0.709, and a join p99 of 16 s against 9. It was not traced. `league-tight` was as before on that seed.
+
+So the goals of 0.995 and 0.8 are missed. We had guessed that shares held `quality` down, but much of the loss is the half that is left to the dead origin. On seed 21 it is 0.817 if the origin lives, and 0.839 with twice the budget.
+Letting better renditions fill 80%, and not 65%, gave 0.789 and served 0.004 less, so that was not kept.
+
+The code that divides the budget is no shorter: about 6,100 lines, from 6,000. The shares were only 500 of those.
 
 ## What failed
 
 - A lost tracker's step was first charged to whoever survived. After a tracker and the origin had died, a newcomer then waited 33 s on a small edge. It is the giver's, so it lies within the other origin's half.
 - A ceiling is a total, so the room of a place that had lapsed was free before the origin heard of that. While parted it must not be, and 12 had places where 9 fit. A server now takes off what has left since its last report.
+- A tracker that changes sides takes its places along, tied or not. One whose holder had since renewed on the old side was still honoured when it came back, and the old side then reused its room. 1 of 100 new partitions had 1.05 of the budget in places. The tracker now compares the place's date with the last that it issued.
 - A sum for each second in which notes end was not built. It is exact, but needs both origins' wall clocks, and more in every report. Taking each arrival off the unseen places that would be forgotten first errs only on the safe side.
 
 ## What is left

@@ -155,7 +155,9 @@ impl Budget {
             let others = theirs.others.less(others);
             self.only_partners = EdgeTotal { places: theirs.places.less(places), others };
         }
-        self.leases_out.cover(places, self.last_end(now, places), standing.whole);
+        let unplaced = all.iter().filter(|it| it.is_counted()).map(|it| it.leases.unplaced);
+        let leased = (places + unplaced.sum()).min(standing.whole);
+        self.leases_out.cover(leased, self.last_end(now, places), standing.whole);
 
         let pool = self.pool(now, standing.part, all);
         self.kept_for_partner = standing.is_parted.then(|| standing.part.less(pool));

@@ -11,7 +11,7 @@ use crate::{Instant, Rate, TimeDelta};
 const SPARE_SHARE: f64 = 1.0 / 32.0;
 const SPARE_TIME: TimeDelta = TimeDelta::secs(5);
 
-/// A bound on what places take of the edge's budget.
+/// A bound on what leases take of the edge's budget.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeasesOut {
     pub(super) rate: Rate,
@@ -24,7 +24,7 @@ impl LeasesOut {
         Instant::from_micros(self.until_us)
     }
 
-    /// Rises, if need be, to cover places that take this `rate` of the `budget` and may be drawn on `until` then.
+    /// Rises, if need be, to cover leases that take this `rate` of the `budget` and may be drawn on `until` then.
     pub(super) fn cover(&mut self, rate: Rate, until: Instant, budget: Rate) {
         if rate > self.rate || (rate > Rate::ZERO && until > self.until()) {
             self.rate = rate + budget.scaled(SPARE_SHARE);

@@ -113,7 +113,7 @@ impl Places {
     pub fn tie_of(&self, place: &Place) -> Option<Tie> {
         let mut sides = [None, Some(Side::Primary), Some(Side::Standby)].into_iter();
         let side = sides.find(|&it| Some(place.tag) == self.tag(*place, it))?;
-        Some(Tie { side, date: place.date })
+        Some(Tie { side, date: place.date, latest: place.date })
     }
 
     pub fn is_of_another_run(&self, place: &Place) -> bool {

@@ -20,6 +20,8 @@ pub(crate) enum Side {
 pub(super) struct Tie {
     pub side: Option<Side>,
     pub date: u64,
+    /// The date of the latest place that its holder has been issued here. It may not have heard of that.
+    pub latest: u64,
 }
 
 /// How one side ties places. Dates are in Unix seconds.
@@ -45,7 +47,7 @@ impl Ties {
 
     /// That of a place which is issued at this `date`.
     pub(super) fn at(self, date: u64) -> Tie {
-        Tie { side: Some(self.side).filter(|_| date >= self.from), date }
+        Tie { side: Some(self.side).filter(|_| date >= self.from), date, latest: date }
     }
 
     /// Whether the room of such a place stays on this side, wherever its holder goes.

@@ -119,6 +119,17 @@ fn a_standby_leaves_room_for_the_repairs_that_the_other_had_granted() {
     assert_eq!(percent(rig.run(35).pool), 40);
 }
 
+#[test]
+fn a_restart_keeps_the_room_of_leases_with_no_place_too_until_they_have_ended() {
+    let mut rig = Rig::new(ALONE);
+    rig.add(0, 20, false);
+    rig.leases[0].unplaced = BUDGET.scaled(0.3);
+    rig.run(1);
+    let mut restarted = Rig::new(ALONE);
+    restarted.budget.follow_run(rig.budget.leases_out());
+    assert_eq!([30, 10].map(|it| percent(restarted.run(it).elsewhere.taken)), [53, 0]);
+}
+
 proptest! {
     /// In each step one tracker grants or frees some leases, and its report and its orders may each be lost.
     #[test]

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use crate::edge::object::record_cost;
+use crate::edge::ties::Ties;
 use crate::edge::{
     Account, Admission, Budget, EdgeServer, EdgeTotal, ObjectMaker, Price, Purpose, Server, Side,
     Standing, Usage,
@@ -760,6 +761,28 @@ fn parted_origins_keep_to_the_budget_though_viewers_move_between_them() {
     other.places.append(&mut one.places);
     let served = one.run(60, [QUEUE]).len() + other.run(60, [INSIDE, QUEUE]).len();
     assert!(served <= INSIDE.len(), "{served} have places");
+}
+
+#[test]
+fn a_tracker_that_changes_sides_keeps_no_place_that_the_side_it_left_has_renewed_since() {
+    let tied_to = |side, pool| {
+        let mut ties = Ties::new(side, 0, true);
+        ties.begin_by(0);
+        Admission { ties: Some(ties), pool, ..Admission::alone() }
+    };
+    let [mut tracker, mut origin] = [(); 2].map(|()| Rig::empty(Some(BUDGET), Rate::ZERO));
+    tracker.server.set_place_keys((&key()).into(), 1);
+    for rig in [&mut tracker, &mut origin] {
+        rig.server.set_admission(rig.now, tied_to(Side::Primary, BUDGET));
+    }
+    assert_eq!(tracker.run(3, [0..1, 1..2]), [0, 1]);
+    tracker.server.set_admission(tracker.now, tied_to(Side::Standby, Rate::ZERO));
+    origin.run(3, []);
+    origin.places.insert(0, tracker.places[&0]);
+    assert!(origin.run(3, [0..1, 0..0]).contains(&0));
+    tracker.places.append(&mut origin.places);
+    tracker.run(3, []);
+    assert_eq!(tracker.run(1, [0..1, 1..2]), [1]);
 }
 
 #[test]
