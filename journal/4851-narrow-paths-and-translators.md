@@ -39,3 +39,5 @@ An app with NAT64 and no IPv4 at all still cannot call IPv4 peers.
 ## NATs that forget
 
 A busy tracker wants announcements only every 60 s, and NATs may forget after 30. An app that has offered room now sends a punch every 20 s between them, which nothing answers. With intervals under 20 s nothing changes.
+
+`make paired COUNT=3` passed all 54 sets with these changes to the core, and a few others' of the same day. All together, `served` moved by -0.0007 and `offload` by -0.002.

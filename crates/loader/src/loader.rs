@@ -171,7 +171,11 @@ impl Loader {
             let downloads = self.loads.iter_mut().filter_map(|it| it.download.as_mut());
             downloads.for_each(|it| it.is_watched = false);
         }
-        if !is_allowed || self.is_in_the_way(now) || self.stay.has_failed_trial(now, self.totals) {
+        let is_feeding = self.store.heard_at.is_some();
+        if !is_allowed
+            || self.is_in_the_way(now)
+            || self.stay.has_failed_trial(now, self.totals, is_feeding)
+        {
             self.stay.leave(now);
             self.schedule.joined_at = None;
             self.store.clear();

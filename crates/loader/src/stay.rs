@@ -31,6 +31,8 @@ pub struct Outlook {
 
 struct Membership {
     trial_began: Instant,
+    /// The swarm has brought something.
+    is_fed: bool,
     totals_then: Totals,
     received: u64,
     grew_at: Option<Instant>,
@@ -69,11 +71,16 @@ impl Stay {
         }
     }
 
+    fn is_live(&self, now: Instant) -> bool {
+        now - self.live_at < self.target * 2
+    }
+
     /// Joins if the player is watching live and any rest is over. Returns whether it has.
     pub fn try_to_join(&mut self, now: Instant, totals: Totals) -> bool {
-        let joins = now - self.live_at < self.target * 2 && now >= self.rests_until;
+        let joins = self.is_live(now) && now >= self.rests_until;
         self.membership = joins.then_some(Membership {
             trial_began: now,
+            is_fed: false,
             totals_then: totals,
             received: 0,
             grew_at: None,
@@ -91,8 +98,13 @@ impl Stay {
         is_out
     }
 
-    /// Judges a trial that has ended, and begins the next.
-    pub fn has_failed_trial(&mut self, now: Instant, totals: Totals) -> bool {
+    /// Judges a trial that has ended, and begins the next. The first begins only once the swarm `is_feeding`, since a
+    /// place in its queue costs a live player nothing, and one that left just after it was let in would starve its children.
+    pub fn has_failed_trial(&mut self, now: Instant, totals: Totals, is_feeding: bool) -> bool {
+        let is_live = self.is_live(now);
+        if let Some(waiting) = self.membership.as_mut().filter(|it| !it.is_fed && is_live) {
+            (waiting.trial_began, waiting.totals_then, waiting.is_fed) = (now, totals, is_feeding);
+        }
         let length = TRIAL_TIME.max(self.target * TRIAL_SEGMENTS);
         let Some(membership) = self.membership.as_mut().filter(|it| now - it.trial_began >= length)
         else {

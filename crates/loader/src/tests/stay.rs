@@ -15,16 +15,32 @@ fn it_joins_only_beside_a_player_that_has_caught_up_with_live() {
     assert!(rig.review());
 }
 
-#[test]
-fn a_swarm_that_supplies_nothing_is_left_for_longer_each_time() {
+/// The seconds at which it joins and leaves a swarm that brings only what is of no use, and that from `fed_from` on.
+fn changes(fed_from: u32, watches_until: u32) -> Vec<u32> {
     let (mut rig, mut changes, mut was_in) = (Rig::new(Options::default()), Vec::new(), false);
     for second in 0..120 {
-        rig.load(wanted(&format!("{CDN}/{second}.ts")), &[1]);
+        if second < watches_until {
+            rig.load(wanted(&format!("{CDN}/{second}.ts")), &[1]);
+        }
+        if second >= fed_from {
+            rig.bring("other", &[1], 0..1);
+        }
         let is_in = rig.review();
         changes.extend((std::mem::replace(&mut was_in, is_in) != is_in).then_some(second));
         rig.now += TimeDelta::secs(1);
     }
-    assert_eq!(changes, [0, 30, 40, 70, 90]);
+    changes
+}
+
+#[test]
+fn a_swarm_that_supplies_nothing_of_use_is_left_for_longer_each_time() {
+    assert_eq!(changes(0, 120), [0, 30, 40, 70, 90]);
+}
+
+#[test]
+fn time_in_its_queue_is_not_held_against_it_while_the_player_is_live() {
+    assert_eq!(changes(50, 120), [0, 80, 90]);
+    assert_eq!(changes(120, 10), [0, 46]);
 }
 
 #[test]
