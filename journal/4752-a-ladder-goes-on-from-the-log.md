@@ -33,6 +33,7 @@ Real programs on one overloaded machine, with two rungs of up to 180 lines and o
 | The standby is killed | | 0 | 0.37 |
 
 The last row shows that those stills are the usual wait for a generation: what the app had in hand covered the takeover. One run by SRT with rungs of 720 and 360 lines lost none either, and both rungs of the standby's folder exported whole.
+A third run of all six lost none. One before it shared four cores with four other cases, and lost 50 to 136 pictures in every row: all at the start, before the fault, while the ladders were too late to be played.
 Nor was any lost, in one run each, when both origins were killed in turn, or each was paused four times for 0.3 s. Those stills were 0.69 and 0.75 s.
 
 No picture came twice or spoilt in any run.

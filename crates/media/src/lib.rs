@@ -54,6 +54,7 @@ mod sound_pace;
 mod sound_repeats;
 mod splitter;
 mod stand_in;
+mod subtitle_place;
 #[cfg(test)]
 mod tests;
 pub mod ts;
@@ -89,6 +90,7 @@ pub use shape::PictureShape;
 pub use sound_guide::LoggedSound;
 pub use sound_joint::{GroupSound, SoundJoint};
 pub use splitter::{MediaTime, Piece, Splitter};
+pub use subtitle_place::SubtitlePlace;
 
 /// What a stream is carried in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

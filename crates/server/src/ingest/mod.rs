@@ -484,6 +484,22 @@ impl Ingest {
         self.logged_sound.note(generation);
     }
 
+    /// There is another origin, which may have to go on with our subtitles.
+    pub(crate) fn expect_partner(&self) {
+        self.subtitles.tell_partner();
+    }
+
+    /// Takes a keyframe of the other origin's first rendition, with the `date` that we would have given it.
+    pub(crate) fn follow_subtitles(&mut self, keyframe: &[u8], date: Instant) {
+        // Files keep to a schedule of their own.
+        if self.file_len.is_none()
+            && let Some(start) = self.subtitles.follow_log(keyframe, date)
+            && let Err(error) = self.schedule.move_to(start)
+        {
+            tracing::warn!("The subtitles' place could not be saved: {error}");
+        }
+    }
+
     /// No input will be dated before this.
     pub fn earliest(&self) -> Instant {
         self.earliest

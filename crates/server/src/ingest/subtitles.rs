@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::thread;
 
 use parking_lot::Mutex;
-use swarmcast_media::{MediaTime, Part, TimedEvent};
+use swarmcast_media::{MediaTime, Part, SubtitlePlace, TimedEvent};
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
 use super::operator::Operator;
@@ -21,6 +21,10 @@ use crate::clock;
 const MAX_LIVE_CUES: usize = 256;
 /// A cue is kept this long after its end, for a rendition that lags the others.
 const KEPT: TimeDelta = TimeDelta::secs(8);
+/// Two origins' dates for one picture differ by less than this, once their lag is allowed for.
+const SAME_DATE: TimeDelta = TimeDelta::secs(1);
+/// The log's keyframe is looked for among so many of our own.
+const KEPT_PLACES: usize = 8;
 
 /// Clones share the tracks.
 #[derive(Clone, Default)]
@@ -31,6 +35,10 @@ struct State {
     tracks: Vec<Track>,
     /// When the first video came, from which the times in a file count.
     began: Option<Instant>,
+    /// There is another origin, so keyframes say how far the files have got.
+    has_partner: bool,
+    /// What the latest of ours have said, each with its date.
+    places: VecDeque<(Instant, SubtitlePlace)>,
 }
 
 struct Track {
@@ -82,6 +90,33 @@ impl Subtitles {
         self.0.lock().began = Some(start);
     }
 
+    /// Has keyframes tell another origin how far the files have got.
+    pub fn tell_partner(&self) {
+        self.0.lock().has_partner = true;
+    }
+
+    /// Counts as the other origin does, which may have had the first picture long before us. Takes one of its
+    /// keyframes, with the `date` that we would have given that. Returns the new start, if it has moved far.
+    pub fn follow_log(&self, keyframe: &[u8], date: Instant) -> Option<Instant> {
+        let theirs = SubtitlePlace::read(keyframe)?;
+        let State { began, places, .. } = &mut *self.0.lock();
+        let Some(&(latest_date, latest)) = places.back() else {
+            *began = Some(date - theirs.position);
+            return None;
+        };
+        // With the same timestamps it is exact, so that both origins make the same bytes.
+        let is_near = |own: Instant| own.max(date) - own.min(date) < SAME_DATE;
+        let same = places.iter().find(|(own, it)| it.time == theirs.time && is_near(*own));
+        let by_dates = theirs.position + (latest_date - date) - latest.position;
+        let behind = match same {
+            Some((_, own)) => theirs.position - own.position,
+            None => Some(by_dates).filter(|&it| it > SAME_DATE)?,
+        };
+        places.iter_mut().for_each(|(_, it)| it.position += behind);
+        *began = began.map(|it| it - behind);
+        began.filter(|_| behind > SAME_DATE)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.lock().tracks.is_empty()
     }
@@ -110,11 +145,21 @@ impl Subtitles {
     /// Adds the cues that begin in `part`. At a keyframe it repeats those that are showing, for newcomers.
     /// `run_began` is when the first video came from the same encoder or ffmpeg.
     pub fn add_to(&self, part: &mut Part, run_began: Instant) {
-        let State { tracks, began } = &mut *self.0.lock();
+        let State { tracks, began, has_partner, places } = &mut *self.0.lock();
         let began = *began.get_or_insert(run_began);
         let position = run_began - began + TimeDelta::micros(part.start.as_micros() as i64);
         let length = TimeDelta::micros(part.duration.as_micros() as i64);
         let ticks = |span: TimeDelta| span.as_micros() * 9 / 100;
+        if *has_partner
+            && part.keyframe
+            && part.rendition == 0
+            && tracks.iter().any(|it| !it.is_live)
+        {
+            let place = SubtitlePlace { time: part.time, position };
+            places.drain(..places.len().saturating_sub(KEPT_PLACES - 1));
+            places.push_back((part.came, place));
+            place.add_to(part);
+        }
         for Track { language, is_live, cues } in tracks {
             let now = if *is_live { part.came - Instant::ZERO } else { position };
             cues.retain(|cue| cue.end + KEPT > now);
@@ -160,6 +205,39 @@ mod tests {
             part.bytes
         });
         assert!(first == second, "known issue: the cue is timed by the video's arrival");
+    }
+
+    #[test]
+    fn an_origin_that_missed_the_first_picture_counts_a_files_cues_as_the_other_does() {
+        let at = |second: u64| Instant::ZERO + TimeDelta::secs(second as i64);
+        // Its timestamps go on from the other's, or begin again.
+        for stamps_lost in [0, 10] {
+            let [first, late] = [(); 2].map(|()| {
+                let subtitles = Subtitles::default();
+                let cues = webvtt::read(&b"00:14.000 --> 00:15.000\nGoal"[..]);
+                let cues = cues.map(|it| Cue::new(1, it.unwrap())).collect();
+                subtitles.0.lock().tracks.push(Track {
+                    language: "en".into(),
+                    is_live: false,
+                    cues,
+                });
+                subtitles.tell_partner();
+                subtitles
+            });
+            for second in [10, 12, 14] {
+                let (mut theirs, mut ours) =
+                    (keyframe(at(second), second), keyframe(at(second), second - 10));
+                ours.time = keyframe(at(second), second - stamps_lost).time;
+                first.add_to(&mut theirs, at(0));
+                late.add_to(&mut ours, at(10));
+                assert_eq!(ours.bytes.windows(4).any(|it| it == b"Goal"), second == 14);
+                assert_eq!(ours.bytes == theirs.bytes, second > 10 && stamps_lost == 0);
+                assert_eq!(
+                    late.follow_log(&theirs.bytes, at(second)),
+                    (second == 10).then_some(at(0))
+                );
+            }
+        }
     }
 
     fn keyframe(came: Instant, second: u64) -> Part {

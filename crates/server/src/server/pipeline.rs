@@ -94,7 +94,9 @@ impl Pipeline {
         if self.ingest.as_ref().is_some_and(Ingest::reads_only_pipes) {
             origin.note_pipe();
         }
-        self.has_partner = has_partner;
+        if !std::mem::replace(&mut self.has_partner, has_partner) && has_partner {
+            self.ingest.iter().for_each(Ingest::expect_partner);
+        }
         self.ladder_sequel.take_if(|_| !has_partner);
         self.continue_ladder(origin, false);
         origin.set_compared_lag(self.log_lag.poll(clock::now(), origin.needs_compared_lag()));
@@ -223,12 +225,17 @@ impl Pipeline {
     pub(super) fn record(&mut self, origin: &mut Origin) -> Result<(), LogError> {
         origin.copier().inspect(|it| self.objects.past.set(it.past(clock::now())));
         let is_following = self.has_partner && !origin.is_active();
+        let logs_zero = origin.own_date_of_logs_zero();
         self.recorder.exchange(origin, |progress| {
-            if let (Progress::Cut(generation), Some(ingest)) = (&progress, &self.ingest) {
+            if let (Progress::Cut(generation), Some(ingest)) = (&progress, &mut self.ingest) {
                 ingest.note_logged(generation.bytes());
                 self.ladder_sequel.iter_mut().for_each(|it| it.note_logged(generation));
                 if is_following {
                     self.log_lag.note_logged(clock::now(), generation);
+                    let manifest = generation.manifest();
+                    if manifest.keyframe && manifest.id.epoch.rendition == 0 {
+                        ingest.follow_subtitles(generation.bytes(), logs_zero + manifest.time);
+                    }
                 }
             }
             if let (Progress::Durable(generation), Some(hls)) = (progress, &mut self.hls) {
