@@ -10,6 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use swarmcast_proto::edge::HttpSources;
+use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Instant, Lineage, Rate, TakeoverCause, TimeDelta, UNKNOWN_FEED_LAG};
 
 use crate::failover::{active, assert_all_follow, cut, pair, pair_with, terms};
@@ -304,6 +305,25 @@ fn a_standby_that_has_missed_seconds_of_the_feed_and_the_log_does_not_keep_viewe
     swarm.origin_at(STANDBY).1.lose_backlog();
     swarm.run(TimeDelta::secs(4));
     assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn an_origin_with_no_feed_gives_way_though_viewers_bring_the_news_before_the_heartbeats() {
+    let mut swarm = pair();
+    let (since, mut to_lose) = (swarm.now, 4);
+    swarm.meddler = Some(Box::new(move |it| match it.payload() {
+        Some(TrackerMessage::Heartbeat(beat))
+            if it.from == STANDBY && beat.is_active && to_lose > 0 =>
+        {
+            to_lose -= 1;
+            vec![]
+        }
+        _ => vec![it],
+    }));
+    swarm.origin().1.camera_off = true;
+    swarm.run(TimeDelta::secs(10));
+    assert_all_follow(&swarm, STANDBY);
+    assert!(swarm.audience.iter().all(|&it| swarm.lost_since(it, since) == TimeDelta::ZERO));
 }
 
 #[test]
