@@ -36,3 +36,38 @@ Either way the origin's children are the standby's children too. What they lacke
 
 The standby sets its clock by the heartbeat that came soonest. The first form kept the least for ever, so a slower origin would have left it ahead by 0.7 s in two hours at 100 parts in a million. It now lets go of a reading at 1,000 parts in a million, and at once if a later one rules it out.
 
+
+## What a standby keeps
+
+If all its children die with the origin, a standby takes itself for cut off until it has given them up, after 6 s. It kept only 5 s of input, so the log had a hole. It now keeps up to 11 s of what the log lacks.
+
+But a standby that had itself missed seconds of both the feed and the log went on from a number that viewers had long passed, and they waited 20 s for it to catch up. Such a standby begins an epoch.
+
+## Results
+
+No frame was lost in any run below. All were on a busy machine.
+
+| Fault | Longest still of four apps, on real processes with no loss (one run each) |
+|---|---|
+| The origin is killed, loses power or is paused | 36, 4 and 9 ms |
+| It is cut off, cannot send, or hears nothing | 28, 15 and 10 ms |
+| The origins are parted; the standby is killed | 13 and 10 ms |
+| The origin's disk hangs | 846 ms |
+
+A first run measured after 5 s, when apps still had 2 s in hand, and showed nothing. These tests now wait 52 s.
+
+In simulation, on four continents with 5% loss and two seeds, the origin is lost or paused:
+
+| Audience | Still, 90th percentile | Worst viewer's | The same with no fault | The same in 0.6 (three seeds) |
+|---|---|---|---|---|
+| 300 apps | up to 0.28 s | 1.54 s | 1.06 s | 2.5 s |
+| 300 browsers | under 0.15 s | 1.83 s | 0.20 s | 2.2 s |
+| 60 on HTTP | under 0.15 s | 0.36 s | 0 | 2.5 s |
+
+So under loss the worst viewer misses the target of 0.5 s.
+
+Drawn double faults found one long wait. An origin that comes back on an empty disk, and has heard one heartbeat when the standby is cut off, cannot measure its feed's lag. It signs 30 s, and viewers wait that out.
+
+## What it costs
+
+The median delay of those 300 apps was 1.44 and 1.63 s with a standby, and 1.45 and 1.63 s without. The copy takes about one copy of the stream from the leader's cap, which is one place fewer for a viewer on HTTP. Each origin sends 50 heartbeats a second, and a manifest of a later term is 31 bytes longer.

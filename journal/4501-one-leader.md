@@ -18,3 +18,5 @@ Three things went wrong on the way:
 - One viewer's word of a higher term could come before the first heartbeat, and settle the matter. It now counts only once no heartbeat has come for 120 ms.
 - An origin with a choked uplink still has the most followers. So a standby that takes over for a reason that it has seen says `outranks` from the start.
 - An origin that restarted within 130 ms found both waiting, and began an epoch as the standby began a term. A standby now says that it has the log, and goes on as soon as it hears of the restart.
+
+**A viewer can be faster than a heartbeat.** An origin that was shown a higher term, while its partner's last word was that it stood by, took that for the term of a lost run and outranked it. On real processes a new term's first manifest often came first, so an origin with no feed or a hung disk won the lead back, and viewers lost 34 to 68 pictures. It now waits for a heartbeat that was sent after it saw the manifest.

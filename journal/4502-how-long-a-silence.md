@@ -10,6 +10,8 @@ Heartbeats go every 20 ms, and 120 ms of silence is enough. A takeover from the 
 | Three times the longest gap of the last 15 to 30 s | With 5% loss, two heartbeats in a row are often lost, which makes it 180 ms or more. |
 | **Twice that gap, from 120 to 600 ms** | Chosen. Stalls that grow from 30 to 400 ms cause no takeover. A first stall of over 120 ms still does. |
 
+A storm of 500 browsers a second for 20 s, at 5% loss, filled the origin's one core and caused no takeover. That was one run on a busy machine, whose links lost a further 6%.
+
 A standby with children also waits to hear one of them, or it would take over whenever it was cut off itself. Children report every 300 ms, so that matters only with very few.
 It also needs a frame that came after the last heartbeat. Without that, a standby that was parted in a break took over, and ended the broadcast when its own pipe closed.
 
