@@ -23,7 +23,7 @@ Release 0.6 failed in our reruns too, on the local address after 37 s of waiting
 Debian, conda-forge and Zig have no NDK or libc for Android. Rust's own library for it needs only a linker, an unwinder and the names of the system's functions.
 
 - Clang and lld link it, and LLVM's unwinder is compiled from Zig's copy of the source.
-- The first recipe linked against empty stand-ins, so a function that Android lacks would have failed only on a device. Now the stand-ins hold a list, and the link refuses any other symbol. We checked its 88 against the ARM and ARM64 libraries of Android 6 that unidbg 0.9.8 carries. x86-64 needs no others.
+- The first recipe linked against empty stand-ins, so a function that Android lacks would have failed only on a device. Now the stand-ins hold a list, and the link refuses any other symbol. We checked each against the ARM and ARM64 libraries of Android 6 that unidbg 0.9.8 carries. x86-64 needs no others.
 - Kotlin's compiler is run straight from Maven's jars, against Robolectric's copy of Android's classes. An AAR is a zip file.
 
 **What this does not show.** No Android has loaded the AAR, and Gradle has not merged it. The tests run its classes on Linux's native library. The same Rust runs on 32-bit ARM Linux under QEMU, which tries the word size and the codec, but not Android's libc.

@@ -47,7 +47,7 @@ def ages(file, port):
     number = {it: n for n, it in enumerate(pictures(file)[0])}
     flags = ["--cap", "20Mbit", "--listen", f"11.1.0.1:{port}", "--input", file, "--rewind", "1h"]
     link, began = origin(f"origin{port}", *flags)[1], time.time()
-    arguments = map(buffer, [link.encode(), bytes([1, 0, 0, 1, 0]), b"\0"])
+    arguments = map(buffer, [link.encode(), bytes([1, 0, 0, 1, 0, 0]), b"\0"])
     viewer = call("uniffi_swarmcast_ffi_fn_constructor_viewer_new", c.c_uint64, *arguments)
     time.sleep(15)
     method(viewer, "pause")

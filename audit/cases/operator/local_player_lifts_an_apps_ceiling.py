@@ -39,7 +39,7 @@ def buffer(data):
 
 def app(link):
     """Viewer(link, ViewerOptions(metered = true, maxBitrateKbps = 300)).hlsUrl()"""
-    options = struct.pack(">5BI", 1, 0, 0, 1, 1, 300)
+    options = struct.pack(">5BIB", 1, 0, 0, 1, 1, 300, 0)
     arguments = map(buffer, [link.encode(), options, b"\0"])
     viewer = call("uniffi_swarmcast_ffi_fn_constructor_viewer_new", c.c_uint64, *arguments)
     url = call("uniffi_swarmcast_ffi_fn_method_viewer_hls_url", Buffer,
