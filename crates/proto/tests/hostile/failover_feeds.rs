@@ -202,6 +202,17 @@ fn lost_beside_an_unlike_encoder(
     swarm
 }
 
+#[test]
+fn an_origin_that_returns_before_an_unlike_standby_has_taken_over_keeps_nobody_waiting_for_its_lag()
+{
+    let mut swarm = lost_beside_an_unlike_encoder(2, None, false);
+    swarm.run(TimeDelta::secs(4));
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 60);
+    swarm.run(TimeDelta::secs(8));
+    assert_all_follow(&swarm, ORIGIN);
+    assert_eq!(swarm.promises.repeats, Some(0));
+}
+
 fn is_back_after_8_s(is_comparable: bool) -> bool {
     let mut swarm = lost_beside_an_unlike_encoder(2, None, is_comparable);
     swarm.run(TimeDelta::millis(11_500));
