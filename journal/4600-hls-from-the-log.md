@@ -12,7 +12,7 @@ and six known issues were left. With terms, both origins' logs have every genera
 | A few bytes in every manifest | Not built. A piece's start can move back to a keyframe once its time is known, and every viewer would pay for each generation. |
 | **The signer shows each generation to the cutter, which may add one finished piece** | 74 bytes for each piece. One that finds no room waits for the next manifest, so the limit of 255 bytes is never reached. |
 
-Readers use only the archive, and keep no video in memory. That adds up to 0.1 s to a playlist, the time between two looks at the log.
+Readers use only the archive. That adds up to 0.1 s to a playlist, the time between two looks at the log.
 The writer too reads its last cut from the archive, on another thread, whether it has taken over or restarted. Generations wait for that uncut, and their cuts are signed a little late.
 
 ## What names a segment
@@ -50,7 +50,7 @@ It used to forward every request of an edge that the other did not hear. We firs
 Now it passes on only the question of the lease: always for a plain cache, and for our nginx once that says that the other origin has not answered.
 
 nginx waited 3 s for an answer about a player, and then 4 s for the playlist, which is longer than a player's three segments last. A second for each would have cut off honest answers, which can take 2 s when the budget is full.
-So it first asks for an answer within the second, and only after a 404 for a patient one.
+So it first asks for an answer at once, and only after a 404 for a patient one.
 
 A standby used to serve the window after a death in a break only while the dead origin's port refused its calls. It makes no calls now, and goes by its trackers' word alone.
 That is wrong only if the origin lives and has video again, while neither the standby nor any of its trackers hears it, and the standby has no feed.
@@ -58,6 +58,7 @@ That is wrong only if the origin lives and has video again, while neither the st
 ## Wrong guesses
 
 - The newest piece was first chosen by its date. Dates go by the video, which can run ahead of the clock, so a piece after a jump could seem older than the one before it.
+- Live segments were first read only from the log's files. But on a full disk the log keeps only its newest two, which can be seconds. So the archive holds the last minute in memory.
 - The copier of the window also told each origin what the other had leased on the edge. That part had to stay, as `rewind/partner.rs`.
 
 ## Not built

@@ -46,6 +46,7 @@ impl HlsPackager {
     /// Takes every generation that this origin signs or follows, once it is durable.
     pub fn push(&mut self, generation: &Generation) {
         let (shared, manifest) = (&self.hls.0, generation.manifest());
+        shared.state.archive().hold(generation);
         shared.low_latency.iter().for_each(|it| it.push(generation));
         shared.state.standing.lock().note_generation(clock::now(), manifest.id.epoch.run());
         self.rates[usize::from(manifest.id.epoch.rendition)] = manifest.bitrate;
@@ -112,5 +113,6 @@ impl Drop for HlsPackager {
         self.hls.0.low_latency.iter().for_each(|it| it.refer_to(None));
         self.hls.0.admission.close();
         self.hls.0.segments.clear();
+        self.hls.0.state.archive().release();
     }
 }

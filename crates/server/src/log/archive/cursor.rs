@@ -5,11 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use swarmcast_proto::{Instant, Manifest, StreamKey, TimeDelta};
 
 use super::contents::{Contents, Head};
 use super::index::{Entry, Index, Source};
+use super::recent::Recent;
 use crate::clock;
 use crate::log::disk::{Disk, Folder};
 use crate::log::frame::{HEADER_BYTES, pieces, record_len};
@@ -23,6 +24,8 @@ const DATE_SLACK: Duration = Duration::from_secs(3_600);
 
 pub struct Cursor {
     pub source: Source,
+    /// The last look missed something that was durable, as when a full disk has no room to note the log's end.
+    pub is_end_unnoted: bool,
     /// The segments that were there when the folder was last `listed`.
     segments: Vec<u64>,
     listed: Instant,
@@ -36,6 +39,7 @@ impl Cursor {
     pub fn new(source: Source) -> Self {
         Self {
             source,
+            is_end_unnoted: false,
             segments: Vec::new(),
             listed: Instant::LONG_AGO,
             next: None,
@@ -49,9 +53,10 @@ impl Cursor {
         folder: &Folder,
         (stream, window): (&StreamKey, TimeDelta),
         index: &RwLock<Index>,
+        recent: &Mutex<Recent>,
     ) {
         let is_first_look = self.listed == Instant::LONG_AGO;
-        self.list(folder, index);
+        self.list(folder, index, recent);
         let Some(&newest) = self.segments.last() else { return };
         let (first, mut offset) = self.next.unwrap_or_else(|| (self.first_in(folder, window), 0));
         for &segment in &self.segments[self.segments.partition_point(|&it| it < first)..] {
@@ -64,7 +69,8 @@ impl Cursor {
             let found = match File::open(folder.path_of(segment)) {
                 Ok(file) => {
                     // A power cut may have undone the note of its end, and no later run writes that again.
-                    let durable = match is_first_look && segment == newest {
+                    let durable = match (is_first_look || self.is_end_unnoted) && segment == newest
+                    {
                         true => durable.max(synced_len(&file).unwrap_or(0)),
                         false => durable,
                     };
@@ -106,7 +112,7 @@ impl Cursor {
         }
     }
 
-    fn list(&mut self, folder: &Folder, index: &RwLock<Index>) {
+    fn list(&mut self, folder: &Folder, index: &RwLock<Index>, recent: &Mutex<Recent>) {
         let has_grown = || self.segments.last().is_none_or(|it| folder.path_of(it + 1).exists());
         if clock::now() < self.listed + LIST_INTERVAL && !has_grown() {
             return;
@@ -117,7 +123,10 @@ impl Cursor {
         };
         if self.listed == Instant::LONG_AGO || !listed.starts_with(&self.segments) {
             Contents::beside(folder).keep_only(&listed);
-            let is_there = |it: &Entry| listed.binary_search(&it.segment).is_ok();
+            let held = recent.lock().numbers();
+            let is_there = |it: &Entry| {
+                listed.binary_search(&it.segment).is_ok() || held.contains(&(it.seq, it.term))
+            };
             index.write().retain(|entry| entry.source != self.source || is_there(entry));
             // In a folder that has been emptied, numbers begin again.
             self.next.take_if(|(segment, _)| listed.last().is_none_or(|last| last < segment));

@@ -1,12 +1,13 @@
 //! The last hours of the log, indexed by time, for HLS and for those who rewind. See journal 1440.
 //!
-//! It knows the log only by its files, and so shares no lock and no thread with live video.
+//! It indexes the log by its files, on a thread of its own, so live video never waits for it.
 
 mod contents;
 mod cursor;
 mod folders;
 mod index;
 mod logs;
+mod recent;
 mod records;
 mod runs;
 mod storyline;
@@ -32,6 +33,7 @@ use self::folders::{folder_of, has_spare_room};
 pub(crate) use self::index::Index;
 use self::index::{Entry, Source};
 pub use self::logs::Logs;
+use self::recent::Recent;
 pub(crate) use self::storyline::SAME_KEYFRAME;
 pub use self::track::Group;
 use super::frame::{Piece, pieces};
@@ -49,6 +51,7 @@ struct Shared {
     stream: StreamKey,
     window: TimeDelta,
     index: RwLock<Index>,
+    recent: Mutex<Recent>,
     is_loaded: AtomicBool,
     begins_s: AtomicU32,
     /// What the copy from the other origin says.
@@ -67,6 +70,7 @@ impl Archive {
             stream,
             window,
             index: RwLock::default(),
+            recent: Mutex::default(),
             is_loaded: false.into(),
             begins_s: 0.into(),
             copy,
@@ -95,6 +99,16 @@ impl Archive {
     pub fn begins_s(&self) -> u32 {
         self.follow();
         self.0.begins_s.load(SeqCst)
+    }
+
+    /// Keeps a `generation` that has just become durable for a while, whatever becomes of its file.
+    pub(crate) fn hold(&self, generation: &Generation) {
+        self.0.recent.lock().push(crate::clock::now(), generation.clone());
+    }
+
+    /// Frees those, once nothing is being broadcast.
+    pub(crate) fn release(&self) {
+        *self.0.recent.lock() = Recent::default();
     }
 
     /// Says that the broadcast is over. One that is ended while no origin runs has no generation to say so.
@@ -132,6 +146,11 @@ impl Archive {
     ) -> io::Result<Vec<T>> {
         let entries = self.index().entries(first, count).ok_or(io::ErrorKind::NotFound)?;
         let read = |entry: &Entry| {
+            let id = GenerationId { seq: entry.seq, ..first };
+            let held = self.0.recent.lock().get(id, entry.term);
+            if let Some(parsed) = held.and_then(|it| parse(&it.to_record())) {
+                return Ok(parsed);
+            }
             let path = folder_of(&self.0.data, entry.source).path_of(entry.segment);
             let mut framed = vec![0; entry.framed_len()];
             // A lack of descriptors says nothing of the record.
@@ -140,7 +159,6 @@ impl Archive {
                 file => file.and_then(|it| it.read_exact_at(&mut framed, entry.offset.into())),
             };
             // Another segment may have been given the same number since it was indexed.
-            let id = GenerationId { seq: entry.seq, ..first };
             let is_its = |it: Manifest| it.id == id && it.term().check() == entry.term;
             let is_wanted = |record| Manifest::of_record(record).is_some_and(is_its);
             let parsed = match is_read.map(|()| pieces(&framed).next()) {
@@ -168,6 +186,7 @@ impl Archive {
 
 fn follow(shared: &Weak<Shared>) {
     let mut cursors = [Source::Log, Source::Backfill, Source::Copies].map(Cursor::new);
+    let mut held = None;
     while let Some(shared) = shared.upgrade() {
         if !shared.follower.is_wanted() {
             shared.is_loaded.store(false, SeqCst);
@@ -175,9 +194,12 @@ fn follow(shared: &Weak<Shared>) {
             return shared.follower.note_end();
         }
         let past = shared.copy.get();
+        let newest = std::mem::replace(&mut held, shared.recent.lock().newest());
+        cursors[0].is_end_unnoted =
+            newest.is_some_and(|it| shared.index.read().term_at(it).is_none());
         for cursor in &mut cursors {
             let folder = folder_of(&shared.data, cursor.source);
-            cursor.advance(&folder, (&shared.stream, shared.window), &shared.index);
+            cursor.advance(&folder, (&shared.stream, shared.window), &shared.index, &shared.recent);
         }
         let begins = shared.index.read().span().map_or(0, |it| it.start.as_millis() / 1_000);
         shared.begins_s.store(begins.try_into().unwrap_or(0), SeqCst);

@@ -76,6 +76,22 @@ fn all_that_outlasted_a_power_cut_is_offered_though_the_note_of_its_end_did_not(
 }
 
 #[test]
+fn what_has_just_been_sent_is_offered_though_a_full_disk_keeps_neither_its_file_nor_its_end() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKKKK"));
+    record(data.path(), &made[..2]);
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
+    await_groups(&archive, &[(0, 1)]);
+    append_unnoted(data.path(), &made[2..4]);
+    made[1..4].iter().for_each(|it| archive.hold(it));
+    await_groups(&archive, &[(0, 1), (1, 1), (2, 1)]);
+    write(data.path(), Source::Log, 1, &made[4..]);
+    made[4..].iter().for_each(|it| archive.hold(it));
+    trim::remove(&mut folder_of(data.path(), Source::Log), 0).unwrap();
+    await_groups(&archive, &[(1, 1), (2, 1), (3, 1), (4, 1)]);
+    assert_eq!(archive.read(made[1].id(), 5).unwrap(), made[1..]);
+}
+
+#[test]
 fn it_forgets_what_is_trimmed_or_outside_the_window() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("K.K.K.K.K."));
     made.chunks(2).for_each(|group| record(data.path(), group));
