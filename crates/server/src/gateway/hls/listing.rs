@@ -32,6 +32,8 @@ pub(super) struct Listing {
     pub index: Index,
     /// Of any cut in the log, even one of a branch that has lost.
     pub highest_number: u64,
+    /// A live playlist is cut short where the log lacks some cuts.
+    pub has_hole: bool,
 }
 
 /// What outlasts one listing.
@@ -100,7 +102,12 @@ impl Work {
             self.descriptions.follow(heading, rendition, timeline, archive);
             timeline.heading = Heading { is_ended: has_ended[rendition], ..heading.clone() };
         }
+        let has_hole = timelines
+            .iter()
+            .filter_map(|it| it.pieces.front())
+            .any(|it| pieces.has_hole_before(it));
         Listing {
+            has_hole,
             basis,
             pieces,
             highest_number,

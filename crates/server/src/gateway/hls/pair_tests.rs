@@ -367,6 +367,23 @@ fn an_origin_that_has_lost_lists_the_winners_playlist_once_it_has_its_generation
 }
 
 #[test]
+fn a_standby_whose_log_has_a_hole_leaves_the_playlist_to_the_other_origin() {
+    let first = first_origin(0..170);
+    let mut second = Origin::on_disk(&[&first.logged[..50], &first.logged[100..]].concat(), 1);
+    let status = |origin: &Origin| {
+        let partner = Partner { is_heard: true, ..Partner::default() };
+        origin.hls.0.state.standing.lock().note_partner(clock::now(), Some("a:1".into()), partner);
+        origin.get("m0-2.m3u8", None).0
+    };
+    assert_eq!(status(&second), 404);
+    second.log.record(&first.logged[50..100]).unwrap();
+    while second.hls.0.state.archive().read(first.logged[0].id(), 170).is_err() {
+        sleep(Duration::from_millis(5));
+    }
+    assert_eq!((status(&second), second.listed()), (200, first.listed()));
+}
+
+#[test]
 fn a_new_epoch_lists_what_was_growing_and_goes_on_after_one_discontinuity() {
     let first = first_origin(0..73);
     let mut second = Origin::on_disk(&first.logged, 1);

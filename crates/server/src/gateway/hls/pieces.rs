@@ -215,6 +215,15 @@ impl Pieces {
         })
     }
 
+    /// Whether the piece that `next` was numbered after is missing, though there are earlier ones.
+    pub fn has_hole_before(&self, next: &Piece) -> bool {
+        next.signed.is_some_and(|it| it.previous != 0 && !self.by_link.contains_key(&it.previous))
+            && self
+                .all
+                .iter()
+                .any(|it| it.rendition() == next.rendition() && it.number() < next.number())
+    }
+
     /// Each chain of so many pieces that goes on unbroken from this `number`, oldest piece first.
     pub fn segments(
         &self,

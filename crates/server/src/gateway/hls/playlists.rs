@@ -236,6 +236,10 @@ fn check_numbers(
         if let File::Playlist { track, .. } = wish.file { track.rendition.into() } else { 0 };
     let (timeline, newest) = (&listing.index.timelines[rendition], listing.index.newest_number());
     let is_ended = timeline.heading.is_ended;
+    // The copy learns of a hole only a moment later, and the other origin has the whole playlist.
+    if listing.has_hole && standing.lessor(now).is_some() {
+        return Err(Wait::Behind);
+    }
     if !wish.is_shared && matches!(wish.file, File::Playlist { .. }) {
         standing.guard_numbers(&listing.index, listing.highest_number);
     }
