@@ -55,10 +55,23 @@ So it first asks for an answer at once, and only after a 404 for a patient one.
 A standby used to serve the window after a death in a break only while the dead origin's port refused its calls. It makes no calls now, and goes by its trackers' word alone.
 That is wrong only if the origin lives and has video again, while neither the standby nor any of its trackers hears it, and the standby has no feed.
 
+## Measured
+
+Real origins and nginx on one overloaded machine, with no loss or delay, and one feed with keyframes 2 s apart. The origin that broadcast was killed, paused or cut off. A fault of the standby disturbed nobody, before or after.
+
+| Who | 0.6.0: video lost | Longest still | Now: video lost | Longest still |
+|---|---|---|---|---|
+| Scripted HLS players, with tickets | 1.4 s | None | None | None |
+| Apps with no peers | 2.4 s | 2.5 to 3.0 s | None | 0.38 s, and 0.34 s with no fault |
+
+hls.js, Shaka, Chromium, ffmpeg, GStreamer and VLC were run through a kill and a pause. With nginx waiting 1 s for a playlist, VLC stood still for 1.06 s at the pause, and 276 of its frames were missed or doubled.
+At 0.5 s, none lost a frame in two pauses, and those that keep time fell at most 0.08 s behind. VLC has about a second to spare, so a fault at another moment may still show there.
+
 ## Wrong guesses
 
 - The newest piece was first chosen by its date. Dates go by the video, which can run ahead of the clock, so a piece after a jump could seem older than the one before it.
 - Live segments were first read only from the log's files. But on a full disk the log keeps only its newest two, which can be seconds. So the archive holds the last minute in memory.
+- The copy says that it is behind only a moment after a hole has opened. Meanwhile an origin that had just given way listed only what followed the hole. It now looks for holes itself.
 - The copier of the window also told each origin what the other had leased on the edge. That part had to stay, as `rewind/partner.rs`.
 
 ## Not built
