@@ -34,6 +34,8 @@ pub(super) struct Listing {
     pub highest_number: u64,
     /// A live playlist is cut short where the log lacks some cuts.
     pub has_hole: bool,
+    /// The highest in which a chain of the live epoch ends.
+    pub term: Epoch,
 }
 
 /// What outlasts one listing.
@@ -91,6 +93,11 @@ impl Work {
             is_over && own.is_none_or(|it| index.last_of(it).is_none() || index.has_end_of(it))
         });
         let highest_number = index.highest_cut().map_or(0, u64::from);
+        let live = index.epochs().filter(|it| Some(it.run()) == basis.run);
+        let term = live
+            .filter_map(|it| Some(index.term_at(index.last_of(it)?)?.run()))
+            .max()
+            .unwrap_or_default();
         drop(index);
         let mut timelines = live::timelines(&pieces, basis.run);
         for (rendition, timeline) in timelines.iter_mut().enumerate() {
@@ -108,6 +115,7 @@ impl Work {
             .any(|it| pieces.has_hole_before(it));
         Listing {
             has_hole,
+            term,
             basis,
             pieces,
             highest_number,

@@ -48,7 +48,11 @@ impl HlsPackager {
         let (shared, manifest) = (&self.hls.0, generation.manifest());
         shared.state.archive().hold(generation);
         shared.low_latency.iter().for_each(|it| it.push(generation));
-        shared.state.standing.lock().note_generation(clock::now(), manifest.id.epoch.run());
+        shared.state.standing.lock().note_generation(
+            clock::now(),
+            manifest.id.epoch.run(),
+            manifest.term().run(),
+        );
         self.rates[usize::from(manifest.id.epoch.rendition)] = manifest.bitrate;
         self.has_ended = manifest.last;
         if let Some((witness, cut)) = self.witness.as_ref().zip(manifest.extensions.value(HLS_CUT))

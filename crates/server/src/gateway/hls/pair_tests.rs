@@ -147,7 +147,11 @@ impl Origin {
         let generation = Generation::sign(manifest, bytes, &key());
         self.next.0 = id.next();
         self.next.1.iter_mut().for_each(|it| it.follows = generation.manifest().short_hash());
-        self.hls.0.state.standing.lock().note_generation(clock::now(), id.epoch);
+        self.hls.0.state.standing.lock().note_generation(
+            clock::now(),
+            id.epoch,
+            generation.manifest().term(),
+        );
         generation
     }
 
@@ -347,7 +351,6 @@ fn no_address_has_two_contents_and_our_nginx_is_given_no_number_again() {
     let shared = Vec::from_iter(had.values().map(|it| second.segment(&it.2).is_some()));
     assert_eq!(shared, [true, true, false, false, false]);
     assert_eq!(second.get("m0-2.m3u8", tag.as_deref()).0, 404);
-    sleep(Duration::from_secs(1));
     second.send(110..130);
     assert_eq!(second.get("m0-2.m3u8", tag.as_deref()).0, 200);
     assert!(second.listed().keys().min() > had.keys().max());
@@ -356,6 +359,12 @@ fn no_address_has_two_contents_and_our_nginx_is_given_no_number_again() {
 #[test]
 fn an_origin_that_has_lost_lists_the_winners_playlist_once_it_has_its_generations() {
     let [mut first, second] = parted_with_unlike_video();
+    first.hls.0.state.standing.lock().note_partner(
+        clock::now(),
+        Some("b:1".into()),
+        Partner::default(),
+    );
+    first.has_just_heard_the_other();
     first.record(&second.logged[50..]);
     while first.hls.0.state.archive().read(second.logged[109].id(), 1).unwrap()
         != second.logged[109..]
@@ -364,6 +373,25 @@ fn an_origin_that_has_lost_lists_the_winners_playlist_once_it_has_its_generation
     }
     assert_eq!(first.playlist(), second.playlist());
     assert!(second.listed().values().all(|it| first.segment(&it.2) == second.segment(&it.2)));
+}
+
+#[test]
+fn an_origin_that_is_about_to_win_a_meeting_does_not_list_the_other_term_meanwhile() {
+    let mut first = first_origin(0..110);
+    let mut second = Origin::taking_over(&first.logged[..50], 1);
+    second.send(50..110);
+    let (had, last) = (first.listed(), &second.logged[109]);
+    first.log.record(std::slice::from_ref(last)).unwrap();
+    while first.hls.0.state.archive().index().term_at(last.id()) != Some(epoch(1)) {
+        sleep(Duration::from_millis(5));
+    }
+    let signed = clock::now() + TimeDelta::secs(60);
+    first.hls.0.state.standing.lock().note_generation(signed, epoch(0), epoch(0));
+    assert_eq!(first.get("m0-2.m3u8", None).0, 404);
+    let (next, follows) = (first.next.0, first.logged[109].manifest().short_hash());
+    first.next.1 = Some(Term { id: epoch(2), from: next.seq, parent: epoch(0).check(), follows });
+    first.send(110..130);
+    assert!(first.listed().into_iter().take(5).eq(had));
 }
 
 #[test]

@@ -237,13 +237,22 @@ fn check_numbers(
     let (timeline, newest) = (&listing.index.timelines[rendition], listing.index.newest_number());
     let is_ended = timeline.heading.is_ended;
     // The copy learns of a hole only a moment later, and the other origin has the whole playlist.
-    if listing.has_hole && standing.lessor(now).is_some() {
+    if (listing.has_hole && standing.lessor(now).is_some())
+        || standing.is_outranked(now, listing.term)
+    {
         return Err(Wait::Behind);
+    }
+    // If that has died, our nginx repeats its last playlist until we have taken over.
+    if wish.is_shared && !is_ended && standing.may_be_parted() {
+        return Err(Wait::Never(Refusal::NOT_FOUND));
     }
     if !wish.is_shared && matches!(wish.file, File::Playlist { .. }) {
         standing.guard_numbers(&listing.index, listing.highest_number);
     }
     if let Some(had) = wish.had.filter(|&it| timeline.lacks(it)) {
+        if timeline.contradicts(had) && !is_ended {
+            standing.note_contradiction(&listing.index, had);
+        }
         let is_overdue = standing.note_conflict(now, had);
         if !(is_ended && (is_overdue || !wish.has_other_origin)) {
             return Err(Wait::Behind);

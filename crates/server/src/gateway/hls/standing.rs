@@ -34,6 +34,8 @@ pub(super) struct Standing {
     pub is_on_air: bool,
     /// The epoch of the last generation that it signed or followed.
     pub run: Option<Epoch>,
+    /// And its term.
+    term: Epoch,
     /// The other origin's `HOST:PORT` and path, while that is the one that broadcasts.
     broadcaster: Option<String>,
     /// This origin gives the numbers.
@@ -67,14 +69,22 @@ struct Conflict {
 }
 
 impl Standing {
-    /// A generation of this `run` has become durable.
-    pub fn note_generation(&mut self, now: Instant, run: Epoch) {
-        (self.run, self.followed) = (Some(run), Some(now));
+    /// A generation of this `run` and `term` has become durable.
+    pub fn note_generation(&mut self, now: Instant, run: Epoch, term: Epoch) {
+        (self.run, self.term, self.followed) = (Some(run), term, Some(now));
+    }
+
+    /// Whether we are still signing though the log's chain ends in a higher `term`. We are then about to
+    /// give way, or to begin a term above that.
+    pub fn is_outranked(&self, now: Instant, term: Epoch) -> bool {
+        self.is_writing && term > self.term && self.followed.is_some_and(|at| now - at < IN_STEP)
     }
 
     /// Call it at every turn of an origin that has a partner.
     pub fn note_partner(&mut self, now: Instant, broadcaster: Option<String>, partner: Partner) {
         if broadcaster.is_some() {
+            // It has gone on without us, even if we have heard that only from viewers.
+            self.in_step.take_if(|_| self.is_writing);
             (self.is_writing, self.jump, self.unproven) = (false, None, None);
         }
         // One that has stood by for a while has sent us all of its players.
@@ -134,6 +144,11 @@ impl Standing {
         self.broadcaster.is_none() || self.is_in_step(now)
     }
 
+    /// Whether the other origin has fallen silent while it had video, and so may be listing more than we have.
+    pub fn may_be_parted(&self) -> bool {
+        self.broadcaster.is_some() && !self.is_heard && !self.was_in_break
+    }
+
     /// The other origin, if that holds the players' leases. We hold them from the moment that it falls silent.
     pub fn lessor(&self, now: Instant) -> Option<&str> {
         self.broadcaster.as_deref().filter(|_| self.is_heard || !self.is_in_step(now))
@@ -142,6 +157,13 @@ impl Standing {
     /// Whether the other origin stands by, and could serve what we do.
     pub fn has_backup(&self) -> bool {
         self.is_heard && self.broadcaster.is_none()
+    }
+
+    /// A cache has `had` other video than our playlist has under the same number.
+    pub fn note_contradiction(&mut self, index: &Index, had: Tag) {
+        if self.is_writing && self.jump.is_none_or(|it| it.number <= had.number) {
+            self.jump_beyond(index, had.number);
+        }
     }
 
     /// A cache has `had` what our playlist lacks. Returns whether that has lasted too long to wait for.
@@ -182,7 +204,7 @@ mod tests {
     /// A standby that was last in step at second 0.
     fn in_step(partner: Partner) -> Standing {
         let mut standing = Standing::default();
-        standing.note_generation(at(0), Epoch::default());
+        standing.note_generation(at(0), Epoch::default(), Epoch::default());
         pass(&mut standing, 0..1, partner);
         standing
     }
@@ -209,6 +231,7 @@ mod tests {
             let mut standing = in_step(before);
             pass(&mut standing, 1..10, after);
             assert!(standing.is_current(at(10)) && standing.lessor(at(10)).is_none());
+            assert_eq!(standing.may_be_parted(), before.has_input);
             pass(&mut standing, 10..20, after);
             assert!(!standing.is_current(at(20)) && !standing.has_all_numbers(at(20), 0));
         }
@@ -232,6 +255,15 @@ mod tests {
             standing.guard_numbers(&Index::default(), 0);
             assert_eq!(standing.jump().is_some(), jumps);
         }
+    }
+
+    #[test]
+    fn an_origin_that_gives_way_unheard_no_longer_serves_its_log_as_live() {
+        let mut standing = Standing::default();
+        standing.begin_writing(at(0), true);
+        standing.note_partner(at(0), None, HEARD);
+        pass(&mut standing, 1..3, CUT_OFF);
+        assert!(!standing.is_current(at(2)) && standing.lessor(at(2)).is_some());
     }
 
     #[test]

@@ -196,7 +196,7 @@ impl Writer {
             let own = self.numbering.timeline(had.rendition);
             let is_far_ahead =
                 own.pieces.back().is_none_or(|it| had.number > it.number() + MOST_LEAD);
-            if is_far_ahead || own.contradicts(had) {
+            if is_far_ahead {
                 standing.jump_beyond(self.numbering.index(), had.number);
             }
         }
