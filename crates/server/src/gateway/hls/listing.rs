@@ -34,6 +34,8 @@ pub(super) struct Listing {
     pub highest_number: u64,
     /// A live playlist is cut short where the log lacks some cuts.
     pub has_hole: bool,
+    /// For each rendition, whether the log has the generation that ends it.
+    pub signed_ends: [bool; MAX_RENDITIONS],
     /// The highest in which a chain of the live epoch ends.
     pub term: Epoch,
 }
@@ -98,6 +100,8 @@ impl Work {
             .filter_map(|it| Some(index.term_at(index.last_of(it)?)?.run()))
             .max()
             .unwrap_or_default();
+        let signed_ends =
+            pieces.newest(basis.run).map(|it| it.is_some_and(|it| index.has_end_of(it.epoch)));
         drop(index);
         let mut timelines = live::timelines(&pieces, basis.run);
         for (rendition, timeline) in timelines.iter_mut().enumerate() {
@@ -114,6 +118,7 @@ impl Work {
             .filter_map(|it| it.pieces.front())
             .any(|it| pieces.has_hole_before(it));
         Listing {
+            signed_ends,
             has_hole,
             term,
             basis,

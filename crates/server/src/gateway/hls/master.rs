@@ -14,6 +14,10 @@ use super::pieces::{TARGETS, longest};
 const STOPPED: Duration = Duration::from_secs(12);
 /// Players give up on a playlist with less in it.
 pub(super) const ENOUGH_TO_START: Duration = Duration::from_millis(3_500);
+/// Video from before a longer gap between two runs is too old to begin with.
+const OUTAGE: Duration = Duration::from_secs(12);
+/// So many pieces last longer than three of any target.
+const MOST_LOOKED_AT: usize = 80;
 /// A peak is taken over pieces at least this long, which is half the least target.
 const PEAK_TIME: Duration = Duration::from_secs(1);
 
@@ -81,14 +85,18 @@ pub(super) fn write(index: &Index, left_out: u8, editions: Editions) -> Option<S
     Some(text)
 }
 
-/// A player begins three targets from the end. That must not be in an earlier run, which may be long past.
+/// A player begins three targets from the end. That must not be in a run that stopped long ago.
 fn can_start(timeline: &Timeline, target: usize) -> bool {
-    let run_at = |place: usize| timeline.pieces[place].epoch.run();
-    let run = run_at(timeline.pieces.len() - 1);
-    let of_run = timeline.segments(target).take_while(|it| run_at(it.start) == run).take(64);
-    let made: Duration = of_run.map(|it| timeline.duration_of(it)).sum();
-    let needed =
-        if run_at(0) == run { ENOUGH_TO_START } else { Duration::from_secs(3 * TARGETS[target]) };
+    let pieces = &timeline.pieces;
+    let follows_outage = |&at: &usize| {
+        pieces[at].epoch.run() != pieces[at - 1].epoch.run()
+            && pieces[at - 1].end() + OUTAGE < pieces[at].date
+    };
+    let start = (1..pieces.len()).rev().take(MOST_LOOKED_AT).find(follows_outage);
+    let since =
+        timeline.segments(target).take_while(|it| Some(it.start) >= start).take(MOST_LOOKED_AT);
+    let made: Duration = since.map(|it| timeline.duration_of(it)).sum();
+    let needed = start.map_or(ENOUGH_TO_START, |_| Duration::from_secs(3 * TARGETS[target]));
     timeline.heading.is_ended || made >= needed
 }
 

@@ -16,7 +16,7 @@ use super::standing::Partner;
 use super::tests::segments;
 use super::writer::Writer;
 use super::*;
-use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, Past};
 use crate::samples::{generations, key};
 
 /// Pictures from one keyframe to the next. Each lasts a tenth of a second.
@@ -37,22 +37,16 @@ struct Origin {
     pace: u64,
     /// What tells its encoder's video from another's.
     encoder: u8,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 fn epoch(nth: u64) -> Epoch {
     Epoch { count: 1_800_000_000 + nth, nonce: (nth + 1) * 0x101, rendition: 0 }
 }
 
-fn open_hls(folder: &Path) -> Hls {
+fn open_hls(folder: &Path, copy: PastWatch) -> Hls {
     let link = format!("swarmcast://{}@a:1?standby=b:1", hex::encode(key().stream().0));
-    let hls = Hls::new(
-        &link.parse().unwrap(),
-        &key(),
-        HlsAuthority::of(&key()),
-        folder,
-        Default::default(),
-    );
+    let hls = Hls::new(&link.parse().unwrap(), &key(), HlsAuthority::of(&key()), folder, copy);
     hls.0.state.standing.lock().is_on_air = true;
     hls
 }
@@ -89,8 +83,10 @@ impl Origin {
             &key().stream(),
             DEFAULT_RETENTION_BYTES,
         );
-        let (hls, next) =
-            (open_hls(folder.path()), (GenerationId { epoch: epoch(nth), seq: 0 }, None));
+        let (hls, next) = (
+            open_hls(folder.path(), PastWatch::default()),
+            (GenerationId { epoch: epoch(nth), seq: 0 }, None),
+        );
         let writer = Writer::new(hls.0.state.clone());
         let mut origin = Self {
             hls,
@@ -100,7 +96,7 @@ impl Origin {
             next,
             pace: 1,
             encoder: 0,
-            _folder: folder,
+            folder,
         };
         origin.record(logged);
         origin
@@ -478,4 +474,20 @@ fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_whi
     };
     assert!(is_overdue(&theirs));
     assert!(!is_overdue("1~1"), "a later end has its own while");
+}
+
+#[test]
+fn a_server_that_may_lack_the_end_of_a_match_gives_no_finished_playlist() {
+    let mut origin = first_origin(0..73);
+    for (past, status) in [(Past::Behind, 404), (Past::Partial, 404), (Past::Whole, 200)] {
+        let copy = PastWatch::default();
+        copy.set(past);
+        origin.hls = open_hls(origin.folder.path(), copy);
+        origin.hls.0.state.standing.lock().is_on_air = false;
+        origin.hls.0.state.archive().end();
+        while !origin.hls.0.state.archive().is_loaded() {
+            sleep(Duration::from_millis(5));
+        }
+        assert_eq!(origin.get("m0-2.m3u8", None).0, status, "{past:?}");
+    }
 }

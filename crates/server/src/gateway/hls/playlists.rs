@@ -242,7 +242,12 @@ fn check_numbers(
     {
         return Err(Wait::Behind);
     }
-    // If that has died, our nginx repeats its last playlist until we have taken over.
+    // A player never asks again after an end, so one that the log lacks must be certain.
+    let is_end_signed = listing.signed_ends[rendition];
+    if is_ended && !is_end_signed && !standing.is_on_air && state.may_lack_the_end() {
+        return Err(Wait::Behind);
+    }
+    // If the other has died, our nginx repeats its last playlist until we have taken over.
     if wish.is_shared && !is_ended && standing.may_be_parted() {
         return Err(Wait::Never(Refusal::NOT_FOUND));
     }

@@ -11,7 +11,7 @@ use swarmcast_proto::{Instant, MAX_RENDITIONS, StreamKey, TimeDelta};
 use super::names::Secret;
 use super::standing::Standing;
 use crate::clock;
-use crate::log::{Archive, PastWatch};
+use crate::log::{Archive, Past, PastWatch};
 use crate::rewind::Rewind;
 
 /// A rendition is taken to be wanted for this long after a segment of it was fetched.
@@ -21,10 +21,14 @@ const RETURN_TARGETS: i64 = 3;
 /// The log is indexed at least this far back, so that a playlist keeps its last segments through a break.
 const LEAST_INDEXED: TimeDelta = TimeDelta::secs(3_600);
 
+/// Two servers that start again together have found each other by then.
+const MEETING_TIME: TimeDelta = TimeDelta::secs(15);
+
 pub(super) struct State {
     pub secret: Secret,
     pub is_paid: bool,
     pub folder: PathBuf,
+    opened: Instant,
     own_archive: Archive,
     rewinds_archive: OnceLock<Archive>,
     pub standing: Mutex<Standing>,
@@ -47,6 +51,7 @@ impl State {
             is_paid,
             own_archive: Archive::open(&folder, stream, LEAST_INDEXED, copy),
             folder,
+            opened: clock::now(),
             rewinds_archive: OnceLock::new(),
             standing: Mutex::default(),
             demand: Mutex::default(),
@@ -65,6 +70,15 @@ impl State {
     /// Has the cuts, and the video of the live playlists.
     pub fn archive(&self) -> &Archive {
         self.rewinds_archive.get().unwrap_or(&self.own_archive)
+    }
+
+    /// Whether the other origin may soon bring video that follows the end of our log.
+    pub fn may_lack_the_end(&self) -> bool {
+        match self.archive().past() {
+            Past::Whole => false,
+            Past::Behind => true,
+            Past::Partial => clock::now() - self.opened < MEETING_TIME,
+        }
     }
 
     /// How far back players may go.

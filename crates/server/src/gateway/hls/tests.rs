@@ -178,12 +178,20 @@ fn when_keyframes_grow_rarer_a_newcomers_segments_still_begin_at_them() {
 fn another_run_goes_on_with_the_same_playlist_after_one_discontinuity() {
     let mut log = Log::default();
     Run::new(1, 0, 0).send(&mut log, &[20; 6]);
-    let (before, mut run) = (log.media(0, 0), Run::new(2, 0, 12));
+    let (before, mut run) = (log.media(0, 0), Run::new(2, 0, 40));
     log.numbering = Numbering::after(log.index().timelines);
     run.send(&mut log, &[20; 3]);
     assert!(log.media(0, 0).strip_prefix(&before).unwrap().starts_with("#EXT-X-DISCONTINUITY\n"));
     assert!(log.master(0).is_none(), "a newcomer would begin in video that may be long past");
     run.send(&mut log, &[20]);
+    assert!(log.master(0).is_some());
+}
+
+#[test]
+fn a_newcomer_can_start_just_after_a_short_outage() {
+    let mut log = Log::default();
+    Run::new(1, 0, 0).send(&mut log, &[20; 6]);
+    Run::new(2, 0, 20).send(&mut log, &[20; 2]);
     assert!(log.master(0).is_some());
 }
 
