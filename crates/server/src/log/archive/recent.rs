@@ -14,7 +14,7 @@ pub(super) struct Recent(VecDeque<(Instant, Generation)>);
 
 impl Recent {
     pub fn push(&mut self, now: Instant, generation: Generation) {
-        while self.0.pop_front_if(|&mut (came, _)| now - came > KEPT).is_some() {}
+        self.0.drain(..self.0.partition_point(|&(came, _)| now - came > KEPT));
         if self.0.len() == MOST_GENERATIONS {
             self.0.pop_front();
         }
