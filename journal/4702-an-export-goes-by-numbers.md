@@ -25,6 +25,8 @@ So little could go: the separate reader of `rewind`, its file of video beside ho
 
 **Wrong guess.** Sending every pair's export through the plan was taken to be safe. For video with no timestamps, the plan's window chose only the last group: 50 pictures of 750, in silence. Release 0.6 does that with any two folders.
 
+Another was that arrivals date a group. What `swarmcast send` sends again reaches each origin at another time, so the log seemed to have video that the inputs lacked, and up to 14 s came twice in one file. Such input is now dated as if it had come when it was made, and the log may never push saved video out.
+
 **Cost.** An export of a pair's folder reads both inputs and the log to plan, and then reads again what it writes. It holds a manifest for each generation.
 
 **Tests.** `paired_folders.rs`, `either_folder_lacks_some_of_the_match.py` and `a_folder_lacks_what_the_other_has.py`.

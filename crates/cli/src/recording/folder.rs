@@ -15,7 +15,7 @@ pub struct Folder {
     pub role: Role,
     /// The saved input at `path` is to be read.
     pub has_input: bool,
-    /// That has some feed in more than one session.
+    /// That has a feed which came in more than one session, here or to the other origin.
     pub has_resends: bool,
     /// If only these sessions of its reserves are.
     pub lane: Option<Lane>,

@@ -17,6 +17,10 @@ use super::destination::Destination;
 pub const HAS_OTHERS: &str = "The HLS input has other bytes for some of the same timestamps, as from another \
     packager or rendition. A whole export with --output FILE gives those a file of their own.";
 
+pub const NOT_RECORDED: &str = "which was NOT recorded";
+/// What stands for that in a join, which names its own gaps.
+pub const NOT_SAVED_HERE: &str = "which is taken from the other origin's input if that has it";
+
 /// Takes a folder's saved records, to make the timeline of each rendition that was HLS.
 #[derive(Default)]
 pub struct Index {
@@ -74,7 +78,7 @@ pub fn describe_jumps(timeline: &Timeline) -> impl Iterator<Item = String> {
         let segments = if track == 0 { "segments" } else { "segments of sound" };
         let by = by.map(|it| format!(" Their timestamps jump by {:+.1} s.", it.as_secs_f64()));
         let what = match kind {
-            JumpKind::Gap => format!("the HLS input's {segments} have a gap, which was NOT recorded"),
+            JumpKind::Gap => format!("the HLS input's {segments} have a gap, {NOT_RECORDED}"),
             JumpKind::Splice => format!(
                 "the HLS {segments} are spliced, as at an advertisement or a packager's restart"
             ),

@@ -234,7 +234,12 @@ impl Group {
         let towards =
             |from: &Self, to: &Self| from.twins.iter().find(|it| it.0 == to.id.take).map(|it| it.1);
         let by_twins = || towards(next, self).map(|lead| -lead).or(towards(self, next));
-        (self.id.take == next.id.take).then_some(0).or_else(by_twins)
+        let by_a_third = || {
+            let mut pairs =
+                self.twins.iter().flat_map(|own| next.twins.iter().map(move |it| (own, it)));
+            pairs.find(|(own, it)| own.0 == it.0).map(|(own, it)| own.1 - it.1)
+        };
+        (self.id.take == next.id.take).then_some(0).or_else(by_twins).or_else(by_a_third)
     }
 
     fn note_wait(&mut self, until: Instant) {

@@ -7,10 +7,11 @@ use swarmcast_server::log::Logs;
 
 use super::folder::{Folder, Role};
 use super::folder_reader::{Choice, TRY_THE_LOG};
+use super::hls_input::{NOT_RECORDED, NOT_SAVED_HERE};
 use super::index::{Group, index, subset};
 use super::join::{Joined, join};
 use super::loans::Loans;
-use super::resends::without_resends;
+use super::resends::{date_as_made, without_resends};
 use super::runs::loser;
 use super::sequels::{lend, loose_ends};
 use super::slice::Take;
@@ -67,9 +68,16 @@ impl Plan {
                 .chain(emptiness)
                 .filter(|_| folder.role == Role::Recording);
             plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
-            plan.lists.push(without_resends(groups));
+            let mut groups = without_resends(groups);
+            if folder.has_resends {
+                date_as_made(&mut groups);
+            }
+            plan.lists.push(groups);
         }
         plan.notes.dedup();
+        if folders.iter().filter(|it| it.has_input).count() > 1 {
+            plan.notes.iter_mut().for_each(|it| *it = it.replace(NOT_RECORDED, NOT_SAVED_HERE));
+        }
         plan.files = Vec::from_iter(plan.lists.iter().filter(|it| !it.is_empty()).cloned());
         Ok(plan)
     }
@@ -128,11 +136,14 @@ impl Plan {
         let near = BTreeSet::from_iter(near.map(|it| it.id));
         let mut wanted = subset(log, |it| near.contains(&it.id));
         let Joined { main, apart: [displaced, rest] } = join([&mut self.files[0], &mut wanted], 0);
+        // The log runs on through a skip that viewers saw, and must not push the saved video out.
+        if !without_copies(displaced, std::slice::from_ref(&main)).is_empty() {
+            return subset(log, |it| lacking.contains(&it.id));
+        }
         // The log runs on through a change of encoder, whose input has a file of its own.
         let is_spare =
             |it: &Group| near.contains(&it.id) && !lacking.contains(&it.id) && it.twins.is_empty();
         self.files[0] = subset(&main, |it| !is_spare(it));
-        self.add_file(displaced);
         subset(&rest, |it| lacking.contains(&it.id))
     }
 }

@@ -4,8 +4,17 @@ use std::collections::BTreeMap;
 
 use swarmcast_server::log::input::Session;
 
+use super::gaps::prompt_spans;
 use super::index::Group;
 use super::slice::Take;
+
+/// What is sent again comes all at once, and to each origin at another time. So its `groups` are dated
+/// as if they had come when they were made, which is what lines them up with other copies.
+pub fn date_as_made(groups: &mut [Group]) {
+    for (span, group) in prompt_spans(groups).into_iter().zip(groups) {
+        (group.start, group.end) = (span.start, span.start + group.length);
+    }
+}
 
 /// One folder's `groups`, with only the first whole copy of each that one feed delivered twice.
 pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
@@ -33,4 +42,35 @@ pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
     }
     groups.retain(|it| !spare.contains(&it.id));
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::join::join;
+    use super::super::join::tests::{take, with_encoders_timestamps};
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_reached_each_origin_at_another_time_is_joined_once() {
+        let [mut first, mut second] = [(0, 12), (1, 22)].map(|(folder, back)| {
+            let mut resent = take(folder, 5..40, 0, |it| it);
+            let came = resent[back - 5].start;
+            resent[..back - 5].iter_mut().for_each(|it| (it.start, it.end) = (came, came));
+            let all = [take(folder, 0..7, 0, |it| it), resent].concat();
+            let mut groups = without_resends(with_encoders_timestamps(all));
+            date_as_made(&mut groups);
+            groups
+        });
+        assert!(
+            first
+                .iter()
+                .zip(&second)
+                .all(|(one, other)| (one.start - other.start).as_millis().abs() < 100)
+        );
+        let joined = join([&mut first, &mut second], 0);
+        assert!(
+            joined.main.iter().map(|it| it.id.nth).eq(0..40) && joined.apart.concat().is_empty()
+        );
+        assert!(joined.main.windows(2).all(|it| it[0].runs_into(&it[1])));
+    }
 }

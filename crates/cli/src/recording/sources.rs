@@ -41,7 +41,7 @@ pub fn sources(data: &[PathBuf], stream: &StreamKey, choice: Choice) -> Result<V
         let survey = surveys.get(nth).filter(|it| nth < data.len() || it.has(rendition));
         let mut input = sorter.input(path, survey);
         input.folder.has_input = survey.is_some() && !is_copy(nth, &surveys);
-        input.folder.has_resends = survey.is_some_and(Survey::has_resends);
+        input.folder.has_resends = survey.is_some_and(|it| it.has_resends(&surveys));
         if nth < data.len() && !is_paired(path) {
             sorter.add_own_log(&mut input)?;
         }

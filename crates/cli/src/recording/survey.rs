@@ -71,9 +71,11 @@ impl Survey {
         self.sessions.iter().any(|(id, stretches)| stretches.len() > 1 || !self.ended.contains(id))
     }
 
-    pub fn has_resends(&self) -> bool {
-        let feeds = BTreeSet::from_iter(self.sessions.keys().map(|&it| Session::feed_of(it)));
-        feeds.len() < self.sessions.len()
+    /// Whether any of its sessions is of one feed with another session of `all`.
+    pub fn has_resends(&self, all: &[Self]) -> bool {
+        let ids = || all.iter().flat_map(|it| it.sessions.keys().copied());
+        let is_kin = |own, other| own != other && Session::feed_of(own) == Session::feed_of(other);
+        self.sessions.keys().any(|&own| ids().any(|it| is_kin(own, it)))
     }
 
     pub fn terms(&self) -> impl Iterator<Item = SentAs> {
