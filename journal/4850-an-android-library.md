@@ -28,4 +28,6 @@ Debian, conda-forge and Zig have no NDK or libc for Android. Rust's own library 
 
 **What this does not show.** No Android has loaded the AAR, and Gradle has not merged it. The tests run its classes on Linux's native library. The same Rust runs on 32-bit ARM Linux under QEMU, which tries the word size and the codec, but not Android's libc.
 
+`make dist dist-test` has not been run whole with these parts. Under QEMU the viewer played every byte, but sent only 0.9 MB, too little for its child.
+
 Robolectric and Android's classes are 600 MB, so these tests are in `make android-test` and not in `make test`. That has the rule itself, as two unit tests.
