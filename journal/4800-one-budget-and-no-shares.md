@@ -70,6 +70,10 @@ Letting better renditions fill 80%, and not 65%, gave 0.789 and served 0.004 les
 
 The code that divides the budget is no shorter: about 6,100 lines, from 6,000. The shares were only 500 of those.
 
+With takeovers by terms, the cut-down `league-faults` served 0.968 on seed 21, and not 0.990. The budget was not spent, and the cause was not traced.
+
+A holder that is behind now has a burst of three wide objects, since two fetches at a time did not keep up with 10 Mbit/s at 1% loss. Of nine seeds that skipped, five skip less or nothing, two the same, and two more. The worst still serves 0.83.
+
 ## What failed
 
 - A lost tracker's step was first charged to whoever survived. After a tracker and the origin had died, a newcomer then waited 33 s on a small edge. It is the giver's, so it lies within the other origin's half.
