@@ -46,7 +46,7 @@ class Caller:
                 return
 
     def request(self, kind, body, flags=CONE, lanes=0, played=0, rendition=0):
-        header = struct.pack(">BB8s8sBHHHBHBBH", 2, 2, self.token, self.cookie, 1, 60, played, 0, 0, 0, flags, 0x80, lanes)
+        header = struct.pack(">BB8s8sBHHHBHBBH", 3, 3, self.token, self.cookie, 1, 60, played, 0, 0, 0, flags, 0x80, lanes)
         return UNCONNECTED + bytes([kind]) + header + body + bytes([RENDITION_TAG, 1, rendition])
 
     def ask(self, request, kind):
