@@ -71,3 +71,5 @@ Drawn double faults found one long wait. An origin that comes back on an empty d
 ## What it costs
 
 The median delay of those 300 apps was 1.44 and 1.63 s with a standby, and 1.45 and 1.63 s without. The copy takes about one copy of the stream from the leader's cap, which is one place fewer for a viewer on HTTP. Each origin sends 50 heartbeats a second, and a manifest of a later term is 31 bytes longer.
+
+That share matters under a tight cap. With 14 Mbit/s for a stream of 2.3, an app that only the origin can feed played 97.4 to 98.7% through busy scenes, and 99.9% or more before. With 17.5 it plays all. The row `origin_books` now has that cap, and the old one is a known issue.
