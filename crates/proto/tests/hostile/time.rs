@@ -208,7 +208,8 @@ fn what_a_standby_kept_through_its_own_freeze_is_not_played_as_live() {
         swarm.origin_at(STANDBY).1.lose_backlog();
         swarm.run(TimeDelta::millis(offset_ms));
         swarm.hosts.remove(&ORIGIN);
-        swarm.run(TimeDelta::secs(12));
+        // If it has yet to match a keyframe, it cannot tell its lag, and viewers wait 30 s.
+        swarm.run(TimeDelta::secs(40));
         assert_all_follow(&swarm, STANDBY);
     }
 }
