@@ -46,6 +46,8 @@ Nothing waits for the copy, so it adds no delay. Both had exited 1.5 s after the
 
 The second is far below its share. The pace takes some seconds to grow from 1 Mbit/s, and a round carries 4 MB at most. With 2% loss and three viewers, no second on the wire had over 17.4 Mbit of a cap of 20.
 
-**A small cap in a busy scene.** In `overbooked_origin_starves_dependants`, a viewer whose only source is an origin is promised 99%. A build from before the copy had its third of the cap missed that on 23 seeds of 24, with 94.9% at worst. A later one missed it on 2, with 98.4%. Other changes lie between the two, so the third may not be the whole cause.
+**Two faults are open.** Under a cap of six copies, in a busy scene, a viewer whose only source is an origin played 94.9 to 99.4% on 24 seeds, where 99% is promised. With no standby, or 3.5 Mbit/s more, it played 99.9% or more on two seeds. The copy asks for its present rate, so bookings probably leave it too little room for a scene's. Asking at the scene's rate has not been tried.
 
-**One fault is open.** On an uplink that passes 0.4 of the stream, the standby takes over from a log that is 2 s old, and the origin then wins the lead back. We guessed that a lost heartbeat made the standby take itself for cut off. Changing that did not help in four runs of four, and was reverted.
+And on an uplink that passes 0.4 of the stream, the standby takes over from a log that is 2 s old, and the origin then wins the lead back. We guessed that a lost heartbeat made the standby take itself for cut off. Changing that did not help in four runs of four, and was reverted.
+
+**The row `origin_books`** misses on 7 draws of 7 at its cap of 14 Mbit/s, with 0.956 to 0.982 on time. That scenario is kept as known issue 4500. The row goes on with 17.5 Mbit/s, which leaves its viewers what they had, and there 22 of 24 seeds meet 0.99.
