@@ -68,7 +68,7 @@ fn a_mistake_in_the_command_gets_one_line_with_the_remedy() {
         (&format!("tracker {link} --listen {busy_udp}"), "--listen"),
         ("verify nowhere", "--data folder"),
         ("export nowhere", "--data folder"),
-        ("export data --input 128", "leave out --off-air"),
+        ("export data --input 128", "check the folder, --input"),
     ] {
         let mut process = rig.spawn(arguments);
         process.fails_with(remedy);
