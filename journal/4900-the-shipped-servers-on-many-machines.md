@@ -21,7 +21,7 @@ Viewers are packed apps, and their links are emulated. The origin's and the trac
 | 10,000 | With terms, `fffd484b` | 20 | Real | **0.9999** | **1.0000** | 1.000 | 5.65 | 2.40 | 1.267 |
 
 With terms the origin's death costs nothing that shows, and the standby took over once only.
-No run had a violation. The first worked with no change to the harness but the servers' places.
+It was simulated too, and gave 0.9999 and 1.0000. No run had a violation. The first worked with no change to the harness but the servers' places.
 
 - **The servers are idle at this size.** For the first 10,000, the origin took 17 processor seconds, the standby 30 and the tracker 16.
 - **The lab was not.** With 500 viewers to a machine, the busiest 20 s took 48 to 78% of its cores. Over the run 3.4% of packets were over 10 ms late, and the tunnels lost 0.2%, those for dead servers among them. `merge` called 11 of 23 machines overloaded, and 4 in the run with terms.
