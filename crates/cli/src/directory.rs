@@ -118,6 +118,6 @@ fn post_sealed(
         Ok(reply) if reply.status != 200 && plain != usual => send(&usual).unwrap_or(reply),
         reply => reply?,
     };
-    ensure!(status == 200, "{}", crate::stream::error_in(status, &body));
+    ensure!(status == 200, "{}", crate::api::error_in(status, &body));
     Ok(body)
 }

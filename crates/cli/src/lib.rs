@@ -4,7 +4,6 @@
 
 #![cfg_attr(windows, allow(dead_code, reason = "the servers share some modules with the viewer"))]
 
-mod address;
 #[cfg(unix)]
 mod bill;
 #[cfg(unix)]
@@ -15,15 +14,11 @@ mod config;
 mod directory;
 #[cfg(unix)]
 mod follower;
-mod link_file;
-mod log;
 mod manual;
 #[cfg(unix)]
 mod origin;
-mod output;
 #[cfg(unix)]
 mod own_name;
-mod quantity;
 #[cfg(unix)]
 mod recording;
 #[cfg(unix)]
@@ -34,8 +29,6 @@ mod send;
 #[cfg(unix)]
 #[allow(missing_docs, reason = "only the fuzz targets see it")]
 mod serve;
-mod signals;
-mod status;
 mod stream;
 #[cfg(unix)]
 mod survivor;
@@ -55,13 +48,12 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use clap_complete::Shell;
 use swarmcast_node::text_file;
-use swarmcast_proto::TimeDelta;
+use swarmcast_terminal::{
+    MAX_DELAY, address, api, link_file, log, output, quantity, signals, status,
+};
 
 #[cfg(unix)]
 pub use self::serve::internals;
-
-/// The longest delay bound that an origin may sign, and the default.
-const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
 /// Live video that viewers forward to each other.
 #[derive(Parser)]

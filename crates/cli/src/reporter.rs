@@ -77,7 +77,7 @@ impl Reporter {
             Figure::new("sent_bytes_total", "Sent to the swarm, headers included", sent as f64),
         ]);
         reading.warnings = self.alarms.update(reading.warnings, |warning, raised| {
-            status.warn(warning, raised);
+            status.warn(warning.code, &warning.text, raised);
         });
         status.attach(&reading);
         self.monitor.iter().for_each(|monitor| monitor.record(reading.clone()));

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use swarmcast_node::http_client::probe::{self, Call};
 use swarmcast_proto::StreamUrl;
 
+use crate::api::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE, error_in, learned_meanwhile};
 use crate::text_file;
 
 pub const EXAMPLE: &str = "\
@@ -20,11 +21,6 @@ Examples:
   swarmcast stream list --server https://live.example.org
   swarmcast stream end derby";
 
-/// Other users can read a command line, but not this.
-pub const TOKEN_VARIABLE: &str = "SWARMCAST_API_TOKEN";
-/// In a server's data folder.
-pub const TOKEN_FILE: &str = "api-token";
-pub const ADDRESS_FILE: &str = "api-address";
 const TIMEOUT: Duration = Duration::from_secs(30);
 const STARTING_TIME: Duration = Duration::from_secs(5);
 const MAX_REPLY_BYTES: usize = 256 << 20;
@@ -144,16 +140,6 @@ pub fn parse_server(text: &str) -> Result<String, &'static str> {
         .ok_or("write an https:// address, since others can read what is sent by plain HTTP")
 }
 
-/// What an answer of the API says is wrong.
-pub fn error_in(status: u16, body: &[u8]) -> String {
-    let answer: Value = serde_json::from_slice(body).unwrap_or_default();
-    match (answer["error"].as_str(), status) {
-        (Some(error), _) => error.into(),
-        (_, 413) => "a proxy before it answers 413; give that the `location /api/` of deploy/nginx/proxy.conf".into(),
-        _ => format!("it answers {status}, and may not be `swarmcast serve`"),
-    }
-}
-
 pub fn run(args: &Args) -> Result<()> {
     let answer = match &args.action {
         Action::Add { name, settings } => {
@@ -199,13 +185,6 @@ pub fn run(args: &Args) -> Result<()> {
     io::stdout().write_all(text.as_bytes())?;
     answer["warning"].as_str().inspect(|warning| eprintln!("Warning: {warning}"));
     Ok(())
-}
-
-/// Why a request by `name` is refused. The stream may be new, or only have come from the other server.
-pub fn learned_meanwhile(name: &str, id: &str) -> String {
-    format!(
-        "the server learned of a stream called {name} only while this waited; if you mean that one, give its id, {id}"
-    )
 }
 
 impl Args {

@@ -37,7 +37,9 @@ use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
 };
 use swarmcast_server::gateway::Objects;
-use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, Log};
+use swarmcast_server::log::{
+    DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, LEAST_RETENTION_BYTES, Log,
+};
 use swarmcast_server::rewind::RewindBudget;
 use swarmcast_server::{Ingest, Pipeline, Recorder, Server, key_file};
 
@@ -113,7 +115,7 @@ pub struct ServerArgs {
     trackers: Vec<String>,
     /// The most disk that the saved input and the log may take together, in MB, GB or TB; the
     /// oldest video is deleted first [default: delete nothing, and stop recording when the disk is full]
-    #[arg(long, value_name = "SIZE", value_parser = parse_retention)]
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_retention(text, LEAST_RETENTION_BYTES))]
     retain: Option<u64>,
     /// Let viewers pause, go back this far, such as 3h, and watch a replay after the end
     #[arg(long, value_name = "LENGTH", value_parser = rewind::parse_window)]
@@ -190,7 +192,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     }
     let tickets = args.tickets.load()?;
     let settings = Settings::new(args, &args.input.bitrate, tickets.issuers.clone(), arguments);
-    if args.data.join(crate::stream::ADDRESS_FILE).exists() {
+    if args.data.join(crate::api::ADDRESS_FILE).exists() {
         bail!("{} belongs to `swarmcast serve`; choose another --data", args.data.display());
     }
     let folder = DataFolder::lock(&args.data)?;
@@ -416,7 +418,7 @@ pub fn listen(args: &ServerArgs) -> Result<Udp> {
         let own = |link: StreamUrl| {
             link.standby.filter(|_| args.standby.is_standby()).unwrap_or(link.origin)
         };
-        let of_api = || std::fs::read_to_string(args.data.join(crate::stream::ADDRESS_FILE)).ok();
+        let of_api = || std::fs::read_to_string(args.data.join(crate::api::ADDRESS_FILE)).ok();
         let name = link_file::read(&args.data).ok().map(own).or_else(of_api)?;
         let port = name.trim().rsplit_once(':')?.1.parse().ok()?;
         Udp::bind(SocketAddr::new(address.ip(), port)).ok()

@@ -7,7 +7,7 @@ use swarmcast_server::gateway::ApiResponse;
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::edits::Author;
 use super::settings::Settings;
-use crate::stream::learned_meanwhile;
+use crate::api::learned_meanwhile;
 
 /// The random end of an id, and how much of a name leaves room for it.
 const SUFFIX_BYTES: usize = 4;

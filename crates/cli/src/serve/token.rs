@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use swarmcast_node::fresh_seed;
 use swarmcast_server::durable::{self, Readers};
 
+use crate::api::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE};
 use crate::origin::ServerArgs;
-use crate::stream::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE};
 use crate::text_file;
 
 /// Whoever overhears two servers can try tokens at leisure, so one must be too long to guess.

@@ -34,6 +34,7 @@ impl Stop {
         Self::on_signals()
     }
 
+    /// Whether a signal has come.
     pub fn is_asked(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }

@@ -2,8 +2,6 @@
 
 use swarmcast_node::LEAST_UPLOAD_LIMIT;
 use swarmcast_proto::Rate;
-#[cfg(unix)]
-use swarmcast_server::log::LEAST_RETENTION_BYTES;
 
 /// Reads a rate such as `12Mbit`.
 pub fn parse_rate(text: &str) -> Result<Rate, String> {
@@ -24,19 +22,17 @@ pub fn parse_upload_limit(text: &str) -> Result<Rate, String> {
         .ok_or_else(|| format!("allow at least {least}kbit, or use --no-upload"))
 }
 
-/// Reads a size for the log, such as `2GB`.
-#[cfg(unix)]
-pub fn parse_retention(text: &str) -> Result<u64, String> {
+/// Reads a size for the log, such as `2GB`, of at least `least_bytes`.
+pub fn parse_retention(text: &str, least_bytes: u64) -> Result<u64, String> {
     let bytes = parse(text, &[("mb", 1e6), ("gb", 1e9), ("tb", 1e12)])
         .ok_or("write a number and MB, GB or TB, such as 2GB")?;
-    if bytes < LEAST_RETENTION_BYTES as f64 {
-        return Err(format!("keep at least {}", megabytes(LEAST_RETENTION_BYTES)));
+    if bytes < least_bytes as f64 {
+        return Err(format!("keep at least {}", megabytes(least_bytes)));
     }
     Ok(bytes.round() as u64)
 }
 
 /// Reads a length of time, such as `90min`.
-#[cfg(unix)]
 pub fn parse_length(text: &str) -> Result<std::time::Duration, humantime::DurationError> {
     // The library panics if the parts come to exactly 2^64 s, which takes a number of 12 digits.
     let digits = |number: &str| number.bytes().filter(u8::is_ascii_digit).count();
@@ -93,6 +89,7 @@ mod tests {
 
     #[test]
     fn retention_is_decimal_bytes_and_not_too_few() {
+        let parse_retention = |text| parse_retention(text, 1_000_000);
         assert_eq!(parse_retention("1.5GB"), Ok(1_500_000_000));
         assert!(parse_retention("0.5MB").is_err() && parse_retention("500").is_err());
     }

@@ -9,8 +9,6 @@ use std::time::Duration;
 use serde_json::Value;
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
-#[cfg(unix)]
-use swarmcast_server::monitor::{Reading, Warning};
 
 use crate::log::{self, Format};
 
@@ -38,10 +36,12 @@ enum Line {
 }
 
 impl Status {
+    /// Starts one that writes text.
     pub fn start() -> Self {
         Self::start_as(Format::Text)
     }
 
+    /// Starts the thread that writes, and sends it the `tracing` events of the whole program.
     pub fn start_as(format: Format) -> Self {
         let terminal = format == Format::Text && io::stderr().is_terminal();
         let (lines, receiver) = mpsc::sync_channel(1_024);
@@ -57,7 +57,6 @@ impl Status {
     }
 
     /// For one of many streams, whose notes go out through the server's own.
-    #[cfg(unix)]
     pub fn without_line() -> Self {
         let (lines, flushed) = (mpsc::sync_channel(0).0, mpsc::channel().1);
         Self {
@@ -76,8 +75,7 @@ impl Status {
     }
 
     /// Says that a warning has been `raised`, or has passed.
-    #[cfg(unix)]
-    pub fn warn(&self, Warning { code, text }: &Warning, raised: bool) {
+    pub fn warn(&self, code: &str, text: &str, raised: bool) {
         match (raised, self.format) {
             (true, Format::Text) => tracing::warn!("Warning ({code}): {text}"),
             (true, Format::Json) => tracing::warn!(event = "warning", code, "{text}"),
@@ -86,10 +84,9 @@ impl Status {
     }
 
     /// Sets the figures that go with the next status.
-    #[cfg(unix)]
-    pub fn attach(&mut self, reading: &Reading) {
+    pub fn attach(&mut self, figures: &impl serde::Serialize) {
         if self.format == Format::Json {
-            self.figures = serde_json::json!(reading);
+            self.figures = serde_json::json!(figures);
         }
     }
 

@@ -21,6 +21,8 @@ thread_local! {
     static STREAM: OnceCell<String> = const { OnceCell::new() };
 }
 
+// A doc comment here would become part of `--help`.
+#[allow(missing_docs)]
 #[derive(clap::Args, Clone, Copy)]
 #[group(id = "log_args")]
 pub struct Args {
@@ -29,6 +31,7 @@ pub struct Args {
     pub log_format: Format,
 }
 
+/// How lines are written.
 #[derive(Clone, Copy, Default, PartialEq, Eq, ValueEnum)]
 pub enum Format {
     /// For people
