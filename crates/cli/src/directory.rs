@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_node::http_client::probe::{self, Call, Reply};
 use swarmcast_node::{Egress, clock, fresh_seed};
 use swarmcast_proto::StreamKey;
-use swarmcast_server::Seal;
+use swarmcast_store::Seal;
 
 pub const PATH: &str = "/api/directory";
 const TIMEOUT: Duration = Duration::from_secs(3);

@@ -20,8 +20,6 @@ mod origin;
 #[cfg(unix)]
 mod own_name;
 #[cfg(unix)]
-mod recording;
-#[cfg(unix)]
 mod relay;
 #[cfg(unix)]
 mod reporter;
@@ -48,6 +46,8 @@ use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use clap_complete::Shell;
 use swarmcast_node::text_file;
+#[cfg(unix)]
+use swarmcast_store::recording;
 use swarmcast_terminal::{
     MAX_DELAY, address, api, link_file, log, output, quantity, signals, status,
 };

@@ -14,8 +14,8 @@ use std::{env, fs, io};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use swarmcast_server::Seal;
-use swarmcast_server::durable::{self, LoadError, Readers};
+use swarmcast_store::Seal;
+use swarmcast_store::durable::{self, LoadError, Readers};
 
 /// systemd empties `/dev/shm` of a service's files when it stops, and gives it this folder instead.
 const FOLDER_VARIABLE: &str = "RUNTIME_DIRECTORY";

@@ -9,7 +9,7 @@ use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::pkcs8::DecodePublicKey;
 use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::{Claims, IssuerKey, SigningKey, StreamUrl, Ticket, TicketPolicy};
-use swarmcast_server::key_file;
+use swarmcast_store::key_file;
 
 use crate::{link_file, text_file};
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::TrackerKey;
 use swarmcast_proto::wire::ServerName;
-use swarmcast_server::durable::{self, Readers};
+use swarmcast_store::durable::{self, Readers};
 
 use crate::{link_file, text_file, ticket};
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use swarmcast_proto::{Generation, Instant, TimeDelta};
-use swarmcast_server::log::{
+use swarmcast_store::log::{
     Archive, DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay,
 };
 

@@ -10,8 +10,8 @@ use swarmcast_media::ts::samples::{clock_reading, tables};
 use swarmcast_node::{Egress, WebRtc};
 use swarmcast_proto::{Instant, Rate, SigningKey, StreamUrl, TicketPolicy, TimeDelta};
 use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Site};
-use swarmcast_server::log::Archive;
-use swarmcast_server::rewind::{Rewind, RewindBudget, RewindConfig};
+use swarmcast_store::log::Archive;
+use swarmcast_store::rewind::{Rewind, RewindBudget, RewindConfig};
 use tempfile::TempDir;
 use url::Url;
 

@@ -10,25 +10,18 @@
 
 pub mod acme;
 mod certificate_files;
-pub mod durable;
 mod edge_certificate;
 pub mod gateway;
 mod ingest;
-pub mod key_file;
-pub mod log;
 pub mod monitor;
-mod on_demand;
 mod recorder;
-pub mod rewind;
 #[cfg(test)]
 #[path = "../../node/src/samples.rs"]
 #[allow(dead_code, reason = "the two crates' tests use different parts")]
 mod samples;
-mod seal;
 mod server;
 mod tls;
 mod validity;
-pub mod vital;
 
 pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
@@ -38,10 +31,10 @@ pub use ingest::{
     UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
-pub use seal::Seal;
 pub use server::{
     CatchUpServer, Change, ClockFile, CopyStatus, DeclaredRate, Event, PartnerSnapshot,
     PartnerWatch, Pipeline, PipelineSnapshot, Server, ServerError, ShareFile, SharedBudget,
     Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};
+use swarmcast_store::{Seal, durable, log, rewind, vital};

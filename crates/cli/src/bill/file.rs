@@ -7,8 +7,8 @@ use std::{fs, io, thread};
 
 use anyhow::Result;
 use swarmcast_proto::StreamKey;
-use swarmcast_server::durable::{self, LoadError, Readers};
-use swarmcast_server::log::runs_held;
+use swarmcast_store::durable::{self, LoadError, Readers};
+use swarmcast_store::log::runs_held;
 
 use super::parts::Receipt;
 use super::{Bill, FILE, Ledger, Parts, Prices, SET_ASIDE};

@@ -14,7 +14,7 @@ use std::{fs, io};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::edge::PRICE_PER_MILLION_REQUESTS;
-use swarmcast_server::durable::{self, LoadError, Readers};
+use swarmcast_store::durable::{self, LoadError, Readers};
 
 pub use self::file::{BillFile, begin_by_log, open, open_for_origin};
 pub use self::ledger::Ledger;

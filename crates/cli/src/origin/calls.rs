@@ -7,8 +7,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use swarmcast_proto::SigningKey;
-use swarmcast_server::Seal;
 use swarmcast_server::gateway::{Api, ApiRequest, ApiResponse};
+use swarmcast_store::Seal;
 
 use crate::directory::Line;
 

@@ -11,8 +11,8 @@ use swarmcast_media::Damage;
 use swarmcast_proto::{Sample, TimeDelta};
 use swarmcast_server::gateway::PublicStatus;
 use swarmcast_server::monitor::{Reading, ScreenTotals};
-use swarmcast_server::rewind::RewindStats;
 use swarmcast_server::{Event, Server, Snapshot};
+use swarmcast_store::rewind::RewindStats;
 
 use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;

@@ -13,11 +13,11 @@ use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::{MAX_RENDITIONS, Rate, TimeDelta};
 use swarmcast_server::gateway::Tls;
-use swarmcast_server::log::input::InputTap;
 use swarmcast_server::{
     Ingest, IngestBuilder, IngestTimestamper, KeyedProtocol, LateEncoder, Protocol, Renditions,
     Rung, SrtCipher, UsedHandshakes,
 };
+use swarmcast_store::log::input::InputTap;
 use url::Url;
 
 use crate::quantity::parse_rate;

@@ -37,11 +37,12 @@ use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
 };
 use swarmcast_server::gateway::Objects;
-use swarmcast_server::log::{
+use swarmcast_server::{Ingest, Pipeline, Recorder, Server};
+use swarmcast_store::key_file;
+use swarmcast_store::log::{
     DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, LEAST_RETENTION_BYTES, Log,
 };
-use swarmcast_server::rewind::RewindBudget;
-use swarmcast_server::{Ingest, Pipeline, Recorder, Server, key_file};
+use swarmcast_store::rewind::RewindBudget;
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
@@ -367,7 +368,7 @@ pub fn assemble(
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     let share_file = swarmcast_server::ShareFile::open(&folder, &mut origin);
     origin.set_server_key(&server_key);
-    let recent = swarmcast_server::log::recent(&folder, &stream);
+    let recent = swarmcast_store::log::recent(&folder, &stream);
     let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin, &recent);
     origin.set_rtp_policy(args.rtp.into());
     if let Some(seconds) = encoders.max_feed_lag {

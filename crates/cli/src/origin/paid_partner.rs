@@ -6,9 +6,9 @@ use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use swarmcast_server::Server;
-use swarmcast_server::durable::{self, Readers};
 use swarmcast_server::monitor::Warning;
-use swarmcast_server::rewind::Rewind;
+use swarmcast_store::durable::{self, Readers};
+use swarmcast_store::rewind::Rewind;
 
 /// It is in the data folder while the other origin's last word was that it needs tickets.
 const FILE: &str = "partner-needs-tickets";

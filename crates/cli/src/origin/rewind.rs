@@ -6,9 +6,9 @@ use anyhow::Result;
 use swarmcast_node::Egress;
 use swarmcast_proto::{SigningKey, TicketPolicy, TimeDelta};
 use swarmcast_server::gateway::{Gateway, PublicStatus};
-use swarmcast_server::log::{Archive, PastWatch};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
-use swarmcast_server::rewind::{Rewind, RewindBudget, RewindConfig, RewindStats};
+use swarmcast_store::log::{Archive, PastWatch};
+use swarmcast_store::rewind::{Rewind, RewindBudget, RewindConfig, RewindStats};
 
 /// The index of a week at 10 Mbit/s takes about a gigabyte of memory.
 const WINDOWS_S: std::ops::RangeInclusive<u64> = 10..=7 * 86_400;

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::{Partner, TakeoverCause};
-use swarmcast_server::log::{Past, PastWatch};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_server::{PartnerSnapshot, PartnerWatch, Snapshot};
+use swarmcast_store::log::{Past, PastWatch};
 
 #[derive(clap::Args)]
 #[group(id = "standby_args", multiple = false)]

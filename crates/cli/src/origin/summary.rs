@@ -11,7 +11,7 @@ use swarmcast_proto::TimeDelta;
 use swarmcast_proto::edge::{Usage, requests_per_second, span_for};
 use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::Figure;
-use swarmcast_server::rewind::RewindStats;
+use swarmcast_store::rewind::RewindStats;
 
 use super::audience::{self, RecentCounts};
 use crate::bill::Prices;

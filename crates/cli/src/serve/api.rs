@@ -121,7 +121,7 @@ impl Api {
         // Each has a thread, since a wait for the other server is no pause.
         for step in [|api: &Self| drop(api.look()), Self::catch_up_after_a_pause] {
             let api = self.clone();
-            swarmcast_server::vital::spawn(move || {
+            swarmcast_store::vital::spawn(move || {
                 loop {
                     step(&api);
                     thread::sleep(Duration::from_millis(100));

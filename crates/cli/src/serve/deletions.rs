@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use swarmcast_server::log::create_durably;
+use swarmcast_store::log::create_durably;
 
 use super::catalogue::StreamId;
 use super::keys::ServerSecret;

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use swarmcast_server::log::create_durably;
+use swarmcast_store::log::create_durably;
 use walkdir::WalkDir;
 
 use super::catalogue::{Record, StreamId};

@@ -12,8 +12,9 @@ use swarmcast_node::{StreamTag, WebRtc};
 use swarmcast_proto::connection::ORIGIN_CONNECTIONS;
 use swarmcast_proto::{StreamUrl, TicketPolicy};
 use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Page, Site};
-use swarmcast_server::log::{DataFolder, PastWatch, create_durably};
-use swarmcast_server::{CatchUpServer, Change, EncoderDirectory, Encoders, SharedBudget, key_file};
+use swarmcast_server::{CatchUpServer, Change, EncoderDirectory, Encoders, SharedBudget};
+use swarmcast_store::key_file;
+use swarmcast_store::log::{DataFolder, PastWatch, create_durably};
 
 use super::Args;
 use super::catalogue::{Record, StreamId};

@@ -247,7 +247,7 @@ impl Front {
         gateway.set_api(api.clone());
         api.clone().watch_for_pauses();
         token::note_address(&args.data, bound)?;
-        pair.into_iter().for_each(|pair| _ = swarmcast_server::vital::spawn(move || pair.run()));
+        pair.into_iter().for_each(|pair| _ = swarmcast_store::vital::spawn(move || pair.run()));
         let (reader, port) = (Some(port.start_sharing()?), Arc::new(port.into()));
         Ok((
             Self {

@@ -12,9 +12,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
-use swarmcast_server::Seal;
 use swarmcast_server::gateway::ApiCaller;
 use swarmcast_server::monitor::Warning;
+use swarmcast_store::Seal;
 
 use super::catalogue::Catalogue;
 use super::challenge::{Challenge, Challenger};

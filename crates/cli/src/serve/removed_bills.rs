@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Result;
-use swarmcast_server::durable::{self, Readers};
-use swarmcast_server::log::create_durably;
+use swarmcast_store::durable::{self, Readers};
+use swarmcast_store::log::create_durably;
 
 use super::catalogue::{Catalogue, Stage, StreamId};
 use crate::bill::Parts;

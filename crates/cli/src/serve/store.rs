@@ -9,9 +9,9 @@ use anyhow::{Context, Result, anyhow, bail};
 use parking_lot::{Mutex, MutexGuard};
 use swarmcast_node::fresh_seed;
 use swarmcast_proto::StreamKey;
-use swarmcast_server::durable::{self, LoadError, Readers};
 use swarmcast_server::gateway::ApiCaller;
-use swarmcast_server::log::create_durably;
+use swarmcast_store::durable::{self, LoadError, Readers};
+use swarmcast_store::log::create_durably;
 
 use super::catalogue::{Catalogue, Record, StreamId};
 use super::folders::Folder;

@@ -12,9 +12,9 @@ use swarmcast_node::{clock, tcp};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 use swarmcast_server::Change;
 use swarmcast_server::gateway::Site;
-use swarmcast_server::log::{Past, PastWatch};
 use swarmcast_server::monitor::{Reading, Warning};
-use swarmcast_server::rewind::Rewind;
+use swarmcast_store::log::{Past, PastWatch};
+use swarmcast_store::rewind::Rewind;
 
 use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::catch_up::{CatchUps, Unlevel};
@@ -252,7 +252,7 @@ impl Stream {
             changes
                 .iter()
                 .chain(&host.changes_for(&self.record.settings))
-                .for_each(|it| rewind.apply(it));
+                .for_each(|it| it.apply_to(&rewind));
         }
         self.record.parts.merge(&self.ledger.parts(), Summary::latest);
         outcome.is_some()
@@ -599,7 +599,7 @@ impl Target for Streams {
                 self.host.budget.set_cap(cap);
                 self.host.rewind.iter().for_each(|it| it.budget.set_cap(cap));
             }
-            _ => self.all.values().filter_map(Stream::rewind).for_each(|it| it.apply(&change)),
+            _ => self.all.values().filter_map(Stream::rewind).for_each(|it| change.apply_to(it)),
         }
         self.all.values().for_each(|stream| stream.order(Order::Change(change.clone())));
         self.changes.add(change);

@@ -7,7 +7,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use swarmcast_node::fresh_seed;
-use swarmcast_server::durable::{self, Readers};
+use swarmcast_store::durable::{self, Readers};
 
 use crate::api::{ADDRESS_FILE, TOKEN_FILE, TOKEN_VARIABLE};
 use crate::origin::ServerArgs;

@@ -12,10 +12,10 @@ use parking_lot::Mutex;
 use swarmcast_node::{Socket, WebRtc, clock};
 use swarmcast_proto::{Instant, Rate, SigningKey, TicketPolicy, TimeDelta};
 use swarmcast_server::gateway::Objects;
-use swarmcast_server::log::DataFolder;
 use swarmcast_server::monitor::Reading;
-use swarmcast_server::rewind::Rewind;
 use swarmcast_server::{Change, CopyStatus, Encoders, Ingest, Server, SharedBudget};
+use swarmcast_store::log::DataFolder;
+use swarmcast_store::rewind::Rewind;
 
 use super::Args;
 use super::settings::Settings;

@@ -10,7 +10,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
 use swarmcast_proto::edge::PermitKey;
-use swarmcast_server::key_file;
+use swarmcast_store::key_file;
 
 use crate::rig::*;
 

@@ -5,7 +5,7 @@ use std::fs;
 
 use swarmcast_proto::wire::{Term, term_fields};
 use swarmcast_proto::{Epoch, Generation, SigningKey};
-use swarmcast_server::log::{Finding, LogError, replay};
+use swarmcast_store::log::{Finding, LogError, replay};
 
 use crate::recording::record;
 use crate::rig::*;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
 use swarmcast_proto::TrackerKey;
-use swarmcast_server::key_file;
+use swarmcast_store::key_file;
 
 use crate::Fallible;
 

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use swarmcast_proto::{Epoch, GenerationId, GenerationNumber, Instant};
-use swarmcast_server::log::{self, Finding, LogError};
+use swarmcast_store::log::{self, Finding, LogError};
 
 use super::packaged::Finder;
 use crate::metrics::Ledger;

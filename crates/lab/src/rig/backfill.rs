@@ -7,8 +7,8 @@ use std::path::PathBuf;
 use swarmcast_media::{InputReader, TsHandling};
 use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::{Instant, Origin, OriginConfig, Params, Rate, TimeDelta};
-use swarmcast_server::key_file;
-use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use swarmcast_store::key_file;
+use swarmcast_store::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
 
 /// The log is synced once for so many bytes.
 const BATCH_BYTES: usize = 8 << 20;

@@ -11,7 +11,7 @@ use swarmcast_node::clock;
 use swarmcast_proto::{
     Claims, Rate, SigningKey, StreamKey, StreamUrl, Ticket, TimeDelta, TrackerKey,
 };
-use swarmcast_server::key_file;
+use swarmcast_store::key_file;
 
 use super::clip;
 use super::part::{Part, Server, WatcherKind};

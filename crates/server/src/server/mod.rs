@@ -302,7 +302,7 @@ impl Server {
             Change::TrackerPolicy(policy) => origin.set_tracker_policy(policy),
             Change::Rtp(policy) => origin.set_rtp_policy(policy),
         }
-        self.pipeline.rewind().inspect(|it| it.apply(&change));
+        self.pipeline.rewind().inspect(|it| change.apply_to(it));
         Ok(())
     }
 

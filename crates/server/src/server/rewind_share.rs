@@ -61,14 +61,14 @@ impl RewindShare {
     }
 }
 
-impl Rewind {
-    /// Takes a setting that has changed.
-    pub fn apply(&self, change: &Change) {
-        match change {
-            Change::Cap(cap) => self.budget().set_cap(*cap),
-            Change::EdgeBudget(budget) => self.budget().set_edge_budget(*budget),
-            Change::TicketIssuers(issuers) => self.set_sellers(issuers),
-            Change::TicketGroups(groups) => self.tickets().groups.clone_from(groups),
+impl Change {
+    /// Tells old video of a setting that has changed.
+    pub fn apply_to(&self, rewind: &Rewind) {
+        match self {
+            Change::Cap(cap) => rewind.budget().set_cap(*cap),
+            Change::EdgeBudget(budget) => rewind.budget().set_edge_budget(*budget),
+            Change::TicketIssuers(issuers) => rewind.set_sellers(issuers),
+            Change::TicketGroups(groups) => rewind.tickets().groups.clone_from(groups),
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use swarmcast_proto::{Rate, StreamUrl};
-use swarmcast_server::key_file;
+use swarmcast_store::key_file;
 
 use crate::emulation::worker::program::WorkerContext;
 use crate::network::HostId;

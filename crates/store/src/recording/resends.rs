@@ -1,0 +1,76 @@
+//! Keeps one copy of what `swarmcast send` sent again to an origin that had restarted. See journal 4651.
+
+use std::collections::BTreeMap;
+
+use crate::log::input::Session;
+
+use super::gaps::prompt_spans;
+use super::index::Group;
+use super::slice::Take;
+
+/// What is sent again comes all at once, and to each origin at another time. So its `groups` are dated
+/// as if they had come when they were made, which is what lines them up with other copies.
+pub fn date_as_made(groups: &mut [Group]) {
+    for (span, group) in prompt_spans(groups).into_iter().zip(groups) {
+        (group.start, group.end) = (span.start, span.start + group.length);
+    }
+}
+
+/// One folder's `groups`, with only the first whole copy of each that one feed delivered twice.
+pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
+    let name = |group: &Group| match group.id.take {
+        Take::Saved { session, .. } => {
+            Some((Session::feed_of(session), group.due?.ticks(), group.picture))
+        }
+        _ => None,
+    };
+    let wholeness = |it: &Group| if it.is_closed { usize::MAX } else { it.bytes };
+    let (mut best, mut spare) = (BTreeMap::new(), Vec::new());
+    for nth in 0..groups.len() {
+        let Some(name) = name(&groups[nth]) else { continue };
+        let earlier = best.entry(name).or_insert(nth);
+        // An encoder's own timestamps may repeat, as when it plays a loop.
+        if groups[*earlier].is_of_session(&groups[nth]) {
+            *earlier = nth;
+            continue;
+        }
+        let twin = (groups[*earlier].id.take, 0);
+        groups[nth].twins.push(twin);
+        let is_better = wholeness(&groups[nth]) > wholeness(&groups[*earlier]);
+        let worse = if is_better { std::mem::replace(earlier, nth) } else { nth };
+        spare.push(groups[worse].id);
+    }
+    groups.retain(|it| !spare.contains(&it.id));
+    groups
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::join::join;
+    use super::super::join::tests::{take, with_encoders_timestamps};
+    use super::*;
+
+    #[test]
+    fn a_backlog_that_reached_each_origin_at_another_time_is_joined_once() {
+        let [mut first, mut second] = [(0, 12), (1, 22)].map(|(folder, back)| {
+            let mut resent = take(folder, 5..40, 0, |it| it);
+            let came = resent[back - 5].start;
+            resent[..back - 5].iter_mut().for_each(|it| (it.start, it.end) = (came, came));
+            let all = [take(folder, 0..7, 0, |it| it), resent].concat();
+            let mut groups = without_resends(with_encoders_timestamps(all));
+            date_as_made(&mut groups);
+            groups
+        });
+        assert!(
+            first
+                .iter()
+                .zip(&second)
+                .all(|(one, other)| (one.start - other.start).as_millis().abs() < 100)
+        );
+        let joined = join([&mut first, &mut second], 0);
+        assert!(
+            joined.main.iter().map(|it| it.id.nth).eq(0..40) && joined.apart.concat().is_empty()
+        );
+        assert!(joined.main.windows(2).all(|it| it[0].runs_into(&it[1])));
+    }
+}
