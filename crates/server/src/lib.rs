@@ -10,7 +10,6 @@
 
 pub mod acme;
 mod certificate_files;
-mod edge_certificate;
 pub mod gateway;
 mod ingest;
 pub mod monitor;
@@ -37,4 +36,4 @@ pub use server::{
     Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};
-use swarmcast_store::{Seal, durable, log, rewind, vital};
+use swarmcast_store::{durable, log, rewind, vital};

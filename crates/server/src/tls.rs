@@ -13,9 +13,9 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
-use crate::edge_certificate::EdgeCertificate;
 use crate::monitor::Warning;
 use crate::validity::Validity;
+use swarmcast_http::EdgeCertificate;
 
 /// The first byte of a TLS handshake, which begins no HTTP request.
 pub(crate) const HANDSHAKE: u8 = 22;

@@ -7,7 +7,6 @@ mod come_back;
 mod fills;
 mod first_objects;
 mod frames;
-mod hls;
 mod hls_route;
 mod http;
 mod idle_timer;
@@ -16,14 +15,12 @@ mod mailboxes;
 mod objects;
 mod page;
 mod preflight;
-mod refusal;
 mod repeats;
 mod rewind;
 mod routes;
 #[cfg(test)]
 mod signal_tests;
 mod sites;
-mod slow_work;
 mod status;
 mod tracker_list;
 mod websocket;
@@ -31,22 +28,24 @@ mod websocket;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
+use swarmcast_hls as hls;
+use swarmcast_http::{refusal, slow_work};
 use swarmcast_node::WebRtc;
 use tokio::time::timeout;
 
 pub use self::api::{Api, ApiCaller, ApiRequest, ApiResponse};
 pub use self::callers::Callers;
-pub(crate) use self::hls::HlsPackager;
-pub use self::hls::{AdmissionSecret, Hls, HlsAdmission, HlsAuthority};
 use self::http::{READ_TIMEOUT, Response};
 pub use self::objects::Objects;
 pub use self::page::Page;
 use self::routes::Routes;
 pub use self::sites::{Site, Sites};
 pub use self::status::PublicStatus;
-pub use crate::edge_certificate::EdgeCertificate;
 use crate::tcp::{self, Connection};
 pub use crate::tls::Tls;
+pub(crate) use swarmcast_hls::HlsPackager;
+pub use swarmcast_hls::{AdmissionSecret, Hls, HlsAdmission, HlsAuthority};
+pub use swarmcast_http::EdgeCertificate;
 
 /// Encrypted bytes that may wait for the budget. The default of 64 KiB would be most of the
 /// memory that a stalled download holds.

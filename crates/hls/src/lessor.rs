@@ -12,9 +12,9 @@ use swarmcast_node::http_client::Pool;
 use swarmcast_node::http_client::probe::Call;
 use tokio::sync::Semaphore;
 
-use super::super::Response;
 use super::admission::Caller;
 use crate::{Egress, Seal, clock};
+use swarmcast_http::Response;
 
 /// A question is a file in this folder of `/hls/`.
 pub(super) const FOLDER: &str = "lease";

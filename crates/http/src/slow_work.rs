@@ -6,17 +6,19 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::rewind::Refusal;
+use swarmcast_store::rewind::Refusal;
 
 /// For the log to be indexed, and then for a thread.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// However many ask, old video takes only so many threads, and has only so many reads before the disk.
 /// Strangers can have a ticket checked, so that is apart from reading.
-pub(super) static CHECKERS: Semaphore = Semaphore::const_new(1);
-pub(super) static READERS: Semaphore = Semaphore::const_new(2);
+pub static CHECKERS: Semaphore = Semaphore::const_new(1);
+/// See [`CHECKERS`].
+pub static READERS: Semaphore = Semaphore::const_new(2);
 
-pub(super) async fn apart<T: Send + 'static>(
+/// Runs `work` on one of these `threads`, unless none is free soon enough.
+pub async fn apart<T: Send + 'static>(
     threads: &'static Semaphore,
     work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
 ) -> Result<T, Refusal> {
@@ -24,7 +26,8 @@ pub(super) async fn apart<T: Send + 'static>(
     spawn_blocking(move || (work(), permit).0).await.unwrap_or(Err(Refusal::Busy))
 }
 
-pub(super) async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
+/// Waits a short while for `is_ready` to hold.
+pub async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
     let wait = async {
         while !is_ready() {
             sleep(Duration::from_millis(10)).await;
@@ -34,7 +37,7 @@ pub(super) async fn once(is_ready: impl Fn() -> bool) -> Result<(), Refusal> {
 }
 
 /// Repeats an `attempt` while its ticket is `uncounted`, for longer than a keeper is waited for.
-pub(super) async fn once_counted<T, E: PartialEq, F: Future<Output = Result<T, E>>>(
+pub async fn once_counted<T, E: PartialEq, F: Future<Output = Result<T, E>>>(
     uncounted: E,
     attempt: impl Fn() -> F,
 ) -> Result<T, E> {

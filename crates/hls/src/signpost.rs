@@ -4,13 +4,14 @@
 
 use hyper::Uri;
 
-use super::super::Response;
 use super::Hls;
 use super::admission::QUESTION;
 use super::reply::{self, Refusal};
+use swarmcast_http::Response;
 
+/// What a site with no stream of its own tells players.
 #[derive(Clone)]
-pub(in crate::gateway) enum Signpost {
+pub enum Signpost {
     /// Players join at the site of this name.
     To(String),
     /// The stream has been removed.
@@ -18,6 +19,7 @@ pub(in crate::gateway) enum Signpost {
 }
 
 impl Signpost {
+    /// The answer to a request for `uri`.
     pub fn answer(&self, uri: &Uri) -> Response {
         match (self, uri.path()) {
             // It is relative, since an edge may have a path of its own before the site's.

@@ -5,11 +5,12 @@ use hyper::{StatusCode, header};
 use super::Response;
 
 /// Fastly ignores `no-store`.
-pub(super) const NEVER_KEEP: &str = "no-store, max-age=0";
+pub const NEVER_KEEP: &str = "no-store, max-age=0";
 /// For an object that has not been made. It is on no CDN's list of statuses to keep. See journal 1061.
-pub(super) const NOT_YET: StatusCode = StatusCode::CONFLICT;
+pub const NOT_YET: StatusCode = StatusCode::CONFLICT;
 
-pub(super) fn refusal(status: StatusCode) -> Response {
+/// An empty answer with this `status`.
+pub fn refusal(status: StatusCode) -> Response {
     let mut refusal = Response::default();
     *refusal.status_mut() = status;
     // After `no-store`, some caches would not keep the object itself either.
@@ -19,12 +20,12 @@ pub(super) fn refusal(status: StatusCode) -> Response {
 }
 
 /// Whether a person has opened this address, and so will be shown the answer.
-pub(super) fn is_navigation(headers: &header::HeaderMap) -> bool {
+pub fn is_navigation(headers: &header::HeaderMap) -> bool {
     headers.get(header::ACCEPT).is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
 }
 
 /// A 404 with words, where a browser would show an error of its own.
-pub(super) fn no_such_page(has_front_page: bool) -> Response {
+pub fn no_such_page(has_front_page: bool) -> Response {
     const PAGE: &str = "<!doctype html><meta name=viewport content='width=device-width'>\
         <title>Not found</title><p>There is nothing to watch at this address. \
         Part of it may be missing, so copy the whole link again.";

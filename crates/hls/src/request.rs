@@ -5,9 +5,13 @@ use hyper::Uri;
 use super::admission::{Caller, QUESTION};
 use super::names::SegmentPath;
 
-pub(in crate::gateway) struct Request<'a> {
+/// A request for something under `/hls/`.
+pub struct Request<'a> {
+    /// What it asks for.
     pub uri: &'a Uri,
+    /// Who asks.
     pub caller: Caller,
+    /// It accepts a compressed playlist.
     pub takes_gzip: bool,
     /// It comes from Chromium's own player.
     pub is_chromiums: bool,

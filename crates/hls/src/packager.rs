@@ -18,7 +18,7 @@ use crate::log::Past;
 const FILL_OVERHEAD: f64 = 1.15;
 
 /// Feeds one [`Hls`] while an origin runs.
-pub(crate) struct HlsPackager {
+pub struct HlsPackager {
     hls: Hls,
     rates: [Rate; MAX_RENDITIONS],
     /// An origin with a partner needs none.
@@ -29,6 +29,7 @@ pub(crate) struct HlsPackager {
 }
 
 impl HlsPackager {
+    /// Joins `hls` to the origin that `driver` runs.
     pub fn start(hls: Hls, driver: &mut Driver<Origin, WebRtc>) -> Self {
         let shared = &hls.0;
         let witness = shared.pair.is_none().then(|| shared.state.folder.join(witness::FILE));
@@ -90,6 +91,7 @@ impl HlsPackager {
             && state.demand.lock().iter().any(|it| it.is_awaited(clock::now()))
     }
 
+    /// Has the origin answer the players that wait to be admitted.
     pub fn admit_players(&self, origin: &mut Origin) {
         self.hls.0.admission.answer(|request| origin.admit_player(clock::now(), request));
         if self.hls.0.state.is_asked.swap(false, Ordering::Relaxed) {

@@ -36,11 +36,7 @@ impl EdgeCertificate {
     }
 
     /// The certificate of the key with this `seed`, from the authority that `secret` defines.
-    pub(crate) fn issue(
-        secret: &[u8; 32],
-        seed: &[u8; 32],
-        expires_s: Option<u64>,
-    ) -> io::Result<Self> {
+    pub fn issue(secret: &[u8; 32], seed: &[u8; 32], expires_s: Option<u64>) -> io::Result<Self> {
         let key_of = |seed: &[u8]| {
             KeyPair::try_from(&PrivatePkcs8KeyDer::from([&PKCS8_PREFIX[..], seed].concat()))
         };

@@ -12,8 +12,8 @@ use swarmcast_proto::edge::Server;
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{PlayerRefusal, TimeDelta};
 
-use super::super::Response;
-use super::super::refusal::NEVER_KEEP;
+use swarmcast_http::Response;
+use swarmcast_http::refusal::NEVER_KEEP;
 
 /// How long a request waits for what is about to be made. An edge gives up on us after 4 s.
 pub(super) const HOLD: Duration = Duration::from_secs(3);
@@ -194,5 +194,5 @@ fn respond(status: StatusCode, headers: &[(HeaderName, &str)], body: Bytes) -> R
     let head = hyper::Response::builder().status(status);
     let head = headers.iter().fold(head, |head, (name, value)| head.header(name, *value));
     head.body(body.into())
-        .unwrap_or_else(|_| super::super::refusal::refusal(StatusCode::BAD_REQUEST))
+        .unwrap_or_else(|_| swarmcast_http::refusal::refusal(StatusCode::BAD_REQUEST))
 }

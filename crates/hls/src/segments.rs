@@ -11,7 +11,6 @@ use swarmcast_media::hls::{Selection, Silence, Source};
 use swarmcast_proto::{Epoch, Generation, GenerationId};
 use tokio::sync::OnceCell;
 
-use super::super::slow_work::{READERS, apart, once};
 use super::index::{KEPT, MOST_LEAD};
 use super::languages::{Labelled, Languages};
 use super::listing::Listing;
@@ -20,6 +19,7 @@ use super::pieces::{Piece, digest};
 use super::state::State;
 use crate::log::Archive;
 use crate::rewind::{Refusal, Rewind};
+use swarmcast_http::slow_work::{READERS, apart, once};
 
 /// Segments that are kept once made, for players that come to the origin itself.
 const MOST_MADE: usize = 24;

@@ -5,7 +5,7 @@ use std::io;
 use swarmcast_proto::{HlsTerms, SigningKey};
 
 use super::admission::AdmissionSecret;
-use crate::edge_certificate::EdgeCertificate;
+use swarmcast_http::EdgeCertificate;
 
 /// The trackers' certificate is replaced this often, in seconds, and lasts for one more such period.
 const PERIOD_S: u64 = 240;

@@ -31,6 +31,10 @@ mod playlists;
 mod recut;
 mod reply;
 mod request;
+#[cfg(test)]
+#[path = "../../node/src/samples.rs"]
+#[allow(dead_code, reason = "each crate's tests use different parts")]
+mod samples;
 mod segments;
 mod signpost;
 mod standing;
@@ -54,7 +58,7 @@ use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::{Instant, sleep, timeout};
 
-pub(super) use self::admission::Caller;
+pub use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
 pub use self::authority::HlsAuthority;
 use self::first_looks::{FirstLooks, Look, WITHHELD_SEGMENTS};
@@ -63,20 +67,21 @@ use self::lessor::{Lessor, Question};
 use self::low_latency::LowLatency;
 use self::names::{Content, File, Secret, SegmentName, SegmentPath};
 use self::numbering::PLACEHOLDERS;
-pub(crate) use self::packager::HlsPackager;
+pub use self::packager::HlsPackager;
 use self::pieces::TARGETS;
 use self::playlists::{POLL_INTERVAL, Playlists, Wish};
 use self::reply::{HOLD, Playlist, Refusal, SEGMENT_LIFETIME};
-pub(super) use self::request::Request;
+pub use self::request::Request;
 use self::segments::{Recipe, Segments};
-pub(super) use self::signpost::Signpost;
+pub use self::signpost::Signpost;
 use self::state::State;
-use super::Response;
-use super::refusal::{NEVER_KEEP, refusal};
-use super::slow_work::once;
-use crate::clock;
-use crate::log::PastWatch;
-use crate::rewind::{self, Rewind};
+use swarmcast_http::Response;
+use swarmcast_http::refusal::{NEVER_KEEP, refusal};
+use swarmcast_http::slow_work::once;
+use swarmcast_node::{Egress, clock, fresh_seed};
+use swarmcast_store::log::PastWatch;
+use swarmcast_store::rewind::{self, Rewind};
+use swarmcast_store::{Seal, log};
 
 /// How long our nginx is kept waiting for a live playlist, or for word of a player, if there are two origins.
 /// After 0.5 s it turns to the other. See journal 4600.
@@ -112,9 +117,10 @@ impl Hls {
     pub const PLAYLIST: &str = swarmcast_proto::edge::HLS_PLAYLIST;
     /// The path at which players join.
     pub const MASTER: &str = swarmcast_proto::edge::HLS_MASTER;
-    pub(super) const PREFIX: &str = "/hls/";
+    /// What every path of HLS begins with.
+    pub const PREFIX: &str = "/hls/";
     /// See [`Request::is_in_edge_folder`].
-    pub(super) const EDGE_FOLDER: &str = "/hls/shared/";
+    pub const EDGE_FOLDER: &str = "/hls/shared/";
 
     /// For the stream with this `link` and `key`, whose log is in `folder`. `copy` says whether that is whole.
     pub fn new(
@@ -139,7 +145,8 @@ impl Hls {
         }))
     }
 
-    pub(super) fn has_password(&self, headers: &hyper::HeaderMap) -> bool {
+    /// Whether a request shows the password that only our nginx has.
+    pub fn has_password(&self, headers: &hyper::HeaderMap) -> bool {
         admission::shows(headers, || self.0.authority.password())
     }
 
@@ -149,13 +156,13 @@ impl Hls {
     }
 
     /// Gives players the window of `rewind`, and the replay. Call it before any origin runs.
-    pub(super) fn set_rewind(&self, rewind: Rewind) {
+    pub fn set_rewind(&self, rewind: Rewind) {
         self.0.admission.offer_replay(rewind.clone());
         self.0.state.set_rewind(rewind);
     }
 
     /// The response, and its class if it has a right to more than a stranger's.
-    pub(super) async fn get(&self, request: &Request<'_>) -> (Response, Option<Class>) {
+    pub async fn get(&self, request: &Request<'_>) -> (Response, Option<Class>) {
         let path = request.uri.path().strip_prefix(Self::PREFIX).unwrap_or_default();
         let (folder, name) = path.split_once('/').unwrap_or(("", path));
         if name.ends_with(".m3u8") {

@@ -9,8 +9,8 @@ use swarmcast_proto::{Generation, Manifest};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::super::Response;
 use super::reply::{HOLD, PLAYLIST_TYPE, SEGMENT_LIFETIME};
+use swarmcast_http::Response;
 use swarmcast_node::hls::{PartNumber, Segmenter};
 
 /// Segments are numbered from the time at which the run began, times this. So numbers keep rising

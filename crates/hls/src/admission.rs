@@ -15,13 +15,13 @@ use swarmcast_proto::{PlayerGrant, PlayerRefusal, PlayerRequest, PlayerStage, Ti
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::super::Response;
-use super::super::slow_work::{CHECKERS, apart, once, once_counted};
 use super::master::ENOUGH_TO_START;
 use super::names::{File, is_same};
 use super::newcomers::{Answer, FULL, Newcomers};
 use super::reply::{self, Refusal};
 use crate::rewind::Rewind;
+use swarmcast_http::Response;
+use swarmcast_http::slow_work::{CHECKERS, apart, once, once_counted};
 
 /// Requests that may wait for the role.
 const MOST_WAITING: usize = 1_024;
@@ -60,9 +60,10 @@ pub(super) fn shows(headers: &HeaderMap, password: impl FnOnce() -> String) -> b
 
 /// Who is asking.
 #[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub(in crate::gateway) struct Caller {
+pub struct Caller {
     /// The player's, even behind the edge.
     pub address: IpAddr,
+    /// It has come through the edge.
     pub is_edge: bool,
     /// It has called a separate tracker, and after a 404 will try the others, and then the origins.
     pub is_at_tracker: bool,
@@ -149,7 +150,8 @@ impl HlsAdmission {
         self.0.lock().newcomers = newcomers;
     }
 
-    pub(in crate::gateway) fn has_password(&self, headers: &HeaderMap) -> bool {
+    /// Whether a request shows the password that only our nginx has.
+    pub fn has_password(&self, headers: &HeaderMap) -> bool {
         self.secret().is_ok_and(|it| shows(headers, || it.password()))
     }
 
@@ -159,7 +161,7 @@ impl HlsAdmission {
 
     /// Answers what needs no video, or returns `None`. A yes to a question comes with its grant.
     /// Only an origin can tell whether the file in question `exists`.
-    pub(in crate::gateway) async fn get(
+    pub async fn get(
         &self,
         uri: &Uri,
         caller: Caller,
