@@ -100,7 +100,7 @@ def put_lab(lab, programs, documents):
 
 
 def put_deploy_files(documents):
-    put(documents / "openapi.json", ROOT / "crates/cli/src/serve/openapi.json")
+    put(documents / "openapi.json", ROOT / "crates/control/src/serve/openapi.json")
     for file in filter(Path.is_file, (ROOT / "deploy").rglob("*")):
         if file.relative_to(ROOT / "deploy").parts[0] in DEPLOY:
             put(documents / file.relative_to(ROOT), file, 0o755 if os.access(file, os.X_OK) else 0o644)

@@ -2,40 +2,11 @@
 //!
 //! It is a library only so that the fuzz targets can call it.
 
-#![cfg_attr(windows, allow(dead_code, reason = "the servers share some modules with the viewer"))]
-
-#[cfg(unix)]
-mod bill;
-#[cfg(unix)]
-mod browsers;
 mod check;
 mod config;
-#[cfg(unix)]
-mod directory;
-#[cfg(unix)]
-mod follower;
 mod manual;
-#[cfg(unix)]
-mod origin;
-#[cfg(unix)]
-mod own_name;
-#[cfg(unix)]
-mod relay;
-#[cfg(unix)]
-mod reporter;
 mod send;
-#[cfg(unix)]
-#[allow(missing_docs, reason = "only the fuzz targets see it")]
-mod serve;
 mod stream;
-#[cfg(unix)]
-mod survivor;
-#[cfg(unix)]
-mod ticket;
-#[cfg(unix)]
-mod tracker;
-#[cfg(unix)]
-mod tracker_key;
 mod watch;
 
 use std::ffi::OsString;
@@ -45,15 +16,14 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use clap_complete::Shell;
+#[cfg(unix)]
+use swarmcast_control::commands::{
+    Settings, origin, relay, report, serve, ticket, tracker, tracker_key,
+};
 use swarmcast_node::text_file;
 #[cfg(unix)]
 use swarmcast_store::recording;
-use swarmcast_terminal::{
-    MAX_DELAY, address, api, link_file, log, output, quantity, signals, status,
-};
-
-#[cfg(unix)]
-pub use self::serve::internals;
+use swarmcast_terminal::{address, api, link_file, log, output, quantity, signals, status};
 
 /// Live video that viewers forward to each other.
 #[derive(Parser)]
@@ -101,9 +71,9 @@ enum Command {
     #[cfg(unix)]
     Export(recording::ExportArgs),
     /// Print a match's bill: viewer-hours, bytes by source, offload and cost
-    #[command(after_help = bill::report::EXAMPLE)]
+    #[command(after_help = report::EXAMPLE)]
     #[cfg(unix)]
-    Report(bill::report::Args),
+    Report(report::Args),
     /// Print a config file that has every option, with its default and a comment
     Config,
     /// Print the manual page, in roff
@@ -133,9 +103,9 @@ pub fn run(arguments: Vec<OsString>) -> ExitCode {
     };
     let outcome = match command {
         #[cfg(unix)]
-        Command::Origin(args) => origin::run(&args, arguments),
+        Command::Origin(args) => origin::run(&args, arguments, reread),
         #[cfg(unix)]
-        Command::Serve(args) => serve::run(args.into(), arguments),
+        Command::Serve(args) => serve::run(args.into(), arguments, reread),
         Command::Stream(args) => stream::run(&args),
         Command::Send(args) => send::run(&args),
         Command::Watch(args) => watch::run(&args),
@@ -153,7 +123,7 @@ pub fn run(arguments: Vec<OsString>) -> ExitCode {
         #[cfg(unix)]
         Command::Export(args) => recording::export(&args),
         #[cfg(unix)]
-        Command::Report(args) => bill::report::run(&args),
+        Command::Report(args) => report::run(&args),
         Command::Config => print(config::COMMENTED.as_bytes()),
         Command::Manual => manual::render(program()).map_err(Into::into).and_then(|it| print(&it)),
         Command::Completions { shell } => print(&completions(shell)),
@@ -166,6 +136,19 @@ pub fn run(arguments: Vec<OsString>) -> ExitCode {
             ExitCode::FAILURE
         }
         Err(message) => fail(&message, 1),
+    }
+}
+
+/// A running server's settings, as its command line and config file have them now.
+#[cfg(unix)]
+fn reread() -> anyhow::Result<Settings> {
+    let arguments = config::expand(&program(), std::env::args_os().collect())?;
+    let matches = program().try_get_matches_from(&arguments);
+    match matches.and_then(|it| Command::from_arg_matches(&it)) {
+        Ok(Command::Origin(args)) => args.settings(arguments),
+        Ok(Command::Serve(args)) => args.settings(arguments),
+        Ok(_) => unreachable!("a config file cannot change the command"),
+        Err(error) => Err(anyhow::anyhow!(usage_error(&error))),
     }
 }
 

@@ -1,6 +1,6 @@
 //! The bodies and names that the API of `swarmcast serve` is sent, and the file that it keeps.
 
-use swarmcast_cli::internals::{
+use swarmcast_control::internals::{
     Author, Catalogue, Settings, Stage, Target, advance, over_page, put,
 };
 

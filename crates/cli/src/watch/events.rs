@@ -245,7 +245,7 @@ mod tests {
             partner: None,
             key: SigningKey::from_bytes(&[1; 32]),
             cap: Rate::ZERO,
-            max_delay: crate::MAX_DELAY,
+            max_delay: swarmcast_terminal::MAX_DELAY,
             last_epoch: None,
             wall_clock: 0,
             tickets: Default::default(),

@@ -62,7 +62,7 @@ fn the_packages_hold_the_deploy_files_the_apis_description_and_the_whole_player(
         &Rig::new(),
         "tar xf $ROOT/dist/*-linux-x86_64.tar.gz; dpkg-deb --extract $ROOT/dist/*_amd64.deb deb
         for it in swarmcast-* deb/usr/share/swarmcast; do
-            cmp $it/openapi.json $ROOT/crates/cli/src/serve/openapi.json
+            cmp $it/openapi.json $ROOT/crates/control/src/serve/openapi.json
             for part in kubernetes monitoring nginx systemd; do diff -r {$it,$ROOT}/deploy/$part; done
             test -x $it/deploy/swarmcast-limit-replies
         done

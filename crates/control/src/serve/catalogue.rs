@@ -14,7 +14,7 @@ use super::edits::{Author, Edits};
 use super::keys::ServerSecret;
 use super::settings::Settings;
 use crate::bill::Parts;
-use crate::origin::summary::Summary;
+use crate::bill::summary::Summary;
 
 /// No two streams have the same. Its `number` counts those that have been added under one name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

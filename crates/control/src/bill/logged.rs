@@ -8,7 +8,7 @@ use swarmcast_proto::Instant;
 use swarmcast_proto::edge::Usage;
 
 use super::edge_log::{self, Request};
-use crate::origin::summary::Summary;
+use super::summary::Summary;
 
 /// The edge may be asked this many seconds before an origin's first reading, by the edge's clock.
 const LEAD_S: u64 = 5;
@@ -34,7 +34,7 @@ pub struct Args {
 }
 
 fn parse_time(text: &str) -> Result<u64, &'static str> {
-    let since_1970 = crate::recording::parse_date(text).map(|it| it - Instant::ZERO);
+    let since_1970 = swarmcast_store::recording::parse_date(text).map(|it| it - Instant::ZERO);
     since_1970.map(|it| it.as_secs_f64() as u64).ok_or("write a time such as 2027-01-09T15:00:00Z")
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::origin::summary::Summary;
+use super::summary::Summary;
 
 /// Its lowest bit is the *side*: 0 for the first server, and 1 for the standby.
 pub type PartId = u64;

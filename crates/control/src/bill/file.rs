@@ -158,7 +158,7 @@ fn keep_saving(changes: &Receiver<()>, mut saver: Saver) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::origin::summary::Summary;
+    use crate::bill::summary::Summary;
 
     fn start(folder: &Path, side: usize) -> Saver {
         let ledger = open_for_origin(folder, Some(side)).unwrap();

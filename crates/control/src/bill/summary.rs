@@ -13,8 +13,8 @@ use swarmcast_server::Snapshot;
 use swarmcast_server::monitor::Figure;
 use swarmcast_store::rewind::RewindStats;
 
-use super::audience::{self, RecentCounts};
-use crate::bill::Prices;
+use super::Prices;
+use crate::audience::{self, RecentCounts};
 
 /// About what the headers of a cache's response come to, in bytes.
 const RESPONSE_HEADERS: u64 = 280;

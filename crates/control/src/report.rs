@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 
-use super::logged::{self, Logged, Match};
-use super::{Bill, FILE, Parts, Prices, parse_price};
-use crate::origin::summary::Summary;
+use crate::bill::logged::{self, Logged, Match};
+use crate::bill::summary::Summary;
+use crate::bill::{Bill, FILE, Parts, Prices, parse_price};
 use crate::{log, serve};
 
 pub const EXAMPLE: &str = "\
@@ -71,7 +71,7 @@ pub fn run(args: &Args) -> Result<()> {
             .unwrap_or(last.price_per_million_requests),
     };
     let write = if args.json { json } else { table };
-    crate::print(write(&matches, prices, logged).as_bytes())
+    Ok(io::stdout().write_all(write(&matches, prices, logged).as_bytes())?)
 }
 
 /// The total of each match in the `bills` of several `folders`. A part counts once, however many have it.

@@ -9,7 +9,6 @@ use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Result, anyhow, bail};
-use clap::FromArgMatches;
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, IssuerKey, Rate};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
@@ -23,7 +22,6 @@ use super::rtp::Rtp;
 use super::when_full::WhenFull;
 use crate::quantity::megabits;
 use crate::status::Status;
-use crate::{Command, config, program, usage_error};
 
 /// A change counts once two readings this far apart agree, since a file may be caught half written.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,6 +31,9 @@ const LIVE_OPTIONS: [&str; 6] =
 const LEAST_CAP_STREAMS: f64 = 1.5;
 /// The input's rate is taken over this many readings, which are a second apart.
 const INPUT_READINGS: usize = 30;
+
+/// Parses the command line and its config file again. Only the program knows all its commands.
+pub type Reread = fn() -> Result<Settings>;
 
 #[derive(Clone, PartialEq)]
 pub struct Settings {
@@ -62,21 +63,6 @@ impl Settings {
             issuers,
             rtp: args.rtp,
             others,
-        }
-    }
-
-    fn read() -> Result<Self> {
-        let arguments = config::expand(&program(), std::env::args_os().collect())?;
-        let matches = program().try_get_matches_from(&arguments);
-        match matches.and_then(|it| Command::from_arg_matches(&it)) {
-            Ok(Command::Origin(args)) => {
-                Ok(Self::new(&args, &args.input.bitrate, args.tickets.load()?.issuers, arguments))
-            }
-            Ok(Command::Serve(args)) => {
-                Ok(Self::new(&args.server, &[], args.issuers()?, arguments))
-            }
-            Ok(_) => unreachable!("a config file cannot change the command"),
-            Err(error) => Err(anyhow!(usage_error(&error))),
         }
     }
 
@@ -150,13 +136,18 @@ pub struct Reloader {
 
 impl Reloader {
     /// Reads on a thread of its own, because a disk can stall.
-    pub fn start(current: Settings, nginx: Option<NginxFile>, kernel_limit: KernelLimit) -> Self {
+    pub fn start(
+        current: Settings,
+        reread: Reread,
+        nginx: Option<NginxFile>,
+        kernel_limit: KernelLimit,
+    ) -> Self {
         let (sender, changes) = mpsc::channel();
         let (mut sent, mut last) = (Ok(current.clone()), Ok(current.clone()));
         thread::spawn(move || {
             loop {
                 thread::sleep(CHECK_INTERVAL);
-                let read = Settings::read().map_err(|error| format!("{error:#}"));
+                let read = reread().map_err(|error| format!("{error:#}"));
                 if read == last && read != sent {
                     sent = read.clone();
                     let Ok(()) = sender.send(read.clone()) else { return };

@@ -4,8 +4,8 @@ use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
 use super::state::State;
 use super::streams::Streams;
+use crate::bill::summary::Summary;
 use crate::directory::Labels;
-use crate::origin::summary::Summary;
 use crate::reporter::rate;
 
 pub fn reading(streams: &Streams) -> Reading {

@@ -7,8 +7,8 @@ use parking_lot::Mutex;
 use swarmcast_node::fresh_seed;
 
 use super::parts::{PartId, Parts, Receipt};
+use super::summary::Summary;
 use super::{Bill, Prices};
-use crate::origin::summary::Summary;
 
 /// Clones share it.
 #[derive(Clone, Default)]

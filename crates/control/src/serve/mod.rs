@@ -110,10 +110,15 @@ impl Args {
     pub fn issuers(&self) -> Result<Vec<IssuerKey>> {
         self.ticket_issuers.iter().map(|path| ticket::read_issuer(path)).collect()
     }
+
+    /// `arguments` are those that it was parsed from.
+    pub fn settings(&self, arguments: Vec<OsString>) -> Result<reload::Settings> {
+        Ok(reload::Settings::new(&self.server, &[], self.issuers()?, arguments))
+    }
 }
 
 /// `arguments` are those that `args` was parsed from.
-pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
+pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) -> Result<()> {
     let (issuers, stop) = (args.issuers()?, Stop::for_server()?);
     let settings = reload::Settings::new(&args.server, &[], issuers.clone(), arguments);
     let (mut front, kernel_limit) = Front::open(&args)?;
@@ -127,7 +132,7 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>) -> Result<()> {
     }
 
     let (host, nginx) = front.host(args)?;
-    let mut reloader = Reloader::start(settings, nginx, kernel_limit);
+    let mut reloader = Reloader::start(settings, reread, nginx, kernel_limit);
     let host = Arc::new(host);
     let mut streams = Streams::new(host.clone());
     streams.apply(Change::TicketIssuers(issuers))?;

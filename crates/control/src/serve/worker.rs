@@ -19,9 +19,9 @@ use swarmcast_store::rewind::Rewind;
 
 use super::Args;
 use super::settings::Settings;
+use crate::bill::summary::RewindTally;
 use crate::bill::{IdleBill, Ledger};
 use crate::origin::console::{self, Readings};
-use crate::origin::summary::RewindTally;
 use crate::origin::{self, Parts};
 use crate::reporter::Reporter;
 use crate::status::Status;

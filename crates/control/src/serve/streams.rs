@@ -23,11 +23,11 @@ use super::host::{Host, Running};
 use super::pages;
 use super::state::State;
 use super::worker::{Changes, Order, Report};
+use crate::bill::summary::Summary;
 use crate::bill::{self, IdleBill, Ledger};
 use crate::directory::Entry;
 use crate::origin::dashboard::Flow;
 use crate::origin::reload::Target;
-use crate::origin::summary::Summary;
 
 /// A stream that has failed is started again after this long.
 const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);

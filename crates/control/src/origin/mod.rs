@@ -1,6 +1,5 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
-mod audience;
 mod bill_copy;
 mod calls;
 pub mod cap_file;
@@ -20,7 +19,6 @@ pub mod rewind;
 mod rtp;
 mod screens;
 mod standby;
-pub mod summary;
 pub mod trackers;
 mod when_full;
 mod withdrawals;
@@ -182,8 +180,15 @@ impl ServerArgs {
     }
 }
 
+impl Args {
+    /// `arguments` are those that it was parsed from.
+    pub fn settings(&self, arguments: Vec<OsString>) -> Result<Settings> {
+        Ok(Settings::new(self, &self.input.bitrate, self.tickets.load()?.issuers, arguments))
+    }
+}
+
 /// `arguments` are those that `args` was parsed from.
-pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
+pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Result<()> {
     let stdin = input::watch_stdin();
     if args.edge.hls && args.input.follows_hls() {
         bail!("the input is HLS already, so give players its address and leave out --hls");
@@ -275,7 +280,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         renewals.gateway().inspect(|it| it.set_api(Arc::new(callees)));
         withdrawals.keep_in_touch(socket.egress());
     }
-    let reloader = Reloader::start(settings, nginx, kernel_limit);
+    let reloader = Reloader::start(settings, reread, nginx, kernel_limit);
     let public_status = objects.status.clone();
     let (server_key, folder, bitrates) =
         (key.clone(), args.data.clone(), args.input.bitrate.clone());
