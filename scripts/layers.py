@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Checks the layering of the core that the compiler cannot.
+"""Checks the layering that the compiler cannot.
 
-Between crates, Cargo refuses a cycle. Within each of the core's crates, node and server, this checks that a top-level
-module imports only from the layers below its own, and that no files import each other in a circle.
+Between crates, Cargo refuses a cycle. Within every crate, this checks that no files import each other in a circle, but
+for those in TANGLED. In a crate that has LAYERS, a top-level module may import only from the layers below its own.
 An import counts against the file that defines the name, however it is re-exported. Tests are exempt.
 """
 
@@ -33,15 +33,29 @@ LAYERS = {
         "bootstrap player",
         "http_client",
     ],
-    "server": [
-        "vital",
-        "durable edge_certificate key_file on_demand samples seal validity",
-        "monitor",
-        "log tls",
-        "rewind",
-        "acme certificate_files gateway ingest recorder",
-        "server",
+    "terminal": ["address api link_file log output quantity signals", "status"],
+    "store": ["durable key_file samples seal vital", "on_demand", "log", "recording rewind"],
+    "server": ["monitor recorder samples validity", "tls", "acme certificate_files gateway ingest", "server"],
+    "control": [
+        "audience directory own_name reporter survivor ticket",
+        "bill browsers follower tracker_key",
+        "origin relay",
+        "serve tracker",
+        "report",
     ],
+}
+
+# The top-level modules whose files still import each other in a circle. "*" is a whole crate. Add none.
+TANGLED = {
+    "cli": "check watch",
+    "client": "builder client off_air session stats worker",
+    "codec": "kernel",
+    "control": "bill origin serve",
+    "fuzz": "neighbour",
+    "lab": "emulation report rig scenario sim source",
+    "loader": "loader stay",
+    "media": "*",
+    "store": "recording",
 }
 
 TOKEN = re.compile(r"\w+|[{},*]")
@@ -82,7 +96,7 @@ class Crate:
             code = re.sub(r"//.*|pub\(in [^)]*\)", "", file.read_text().split("#[cfg(test)]\nmod tests {")[0])
             # What an inline module imports is relative to itself.
             code = re.sub(r"(?m)^ +use super::[^;]*;", "", code)
-            use = r"(pub(?:\(\w+\))? )?\buse ([^;]*);"
+            use = r"(?m)^ *(pub(?:\(\w+\))? )?use ([\w\s:{},*#]*);"
             trees = [(is_public, list(expand(tree))) for is_public, tree in re.findall(use, code)]
             code = re.sub(use, "", code)
             words = set(re.findall(r"(?<![:\w])\w+", code))
@@ -127,9 +141,7 @@ def circles(imports):
     return sorted(groups - {()})
 
 
-def faults(name, layers):
-    crate = Crate(name)
-    imports = crate.imports()
+def layer_faults(name, crate, imports, layers):
     height = {top: index for index, layer in enumerate(layers) for top in layer.split()}
     for top in sorted({module[0] for module in imports if module} - height.keys()):
         yield f"crates/{name}/src/{top} is in no layer; give it one in scripts/layers.py"
@@ -137,7 +149,17 @@ def faults(name, layers):
         for other in sorted(others):
             if module and module[0] != other[0] and height.get(other[0], -1) >= height.get(module[0], len(layers)):
                 yield f"{crate.files[module]} imports {'::'.join(other)}, which is not in a layer below it"
+
+
+def faults(name):
+    crate = Crate(name)
+    imports = crate.imports()
+    if name in LAYERS:
+        yield from layer_faults(name, crate, imports, LAYERS[name])
+    tangled = TANGLED.get(name, "").split()
     for group in circles(imports):
+        if "*" in tangled or all(module[0] in tangled for module in group):
+            continue
         lines = [
             f"  {crate.files[one]} imports " + ", ".join("::".join(other) for other in group if other in imports[one])
             for one in group
@@ -145,6 +167,6 @@ def faults(name, layers):
         yield "\n".join(["these files import each other in a circle:", *lines])
 
 
-found = [fault for name, layers in LAYERS.items() for fault in faults(name, layers)]
+found = [fault for manifest in sorted(CRATES.glob("*/Cargo.toml")) for fault in faults(manifest.parent.name)]
 print(*found, sep="\n", end="\n" * bool(found))
 sys.exit(bool(found))
