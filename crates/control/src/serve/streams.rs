@@ -252,7 +252,7 @@ impl Stream {
             changes
                 .iter()
                 .chain(&host.changes_for(&self.record.settings))
-                .for_each(|it| it.apply_to(&rewind));
+                .for_each(|it| it.apply_to(rewind));
         }
         self.record.parts.merge(&self.ledger.parts(), Summary::latest);
         outcome.is_some()
