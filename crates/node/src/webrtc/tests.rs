@@ -289,6 +289,7 @@ fn name(tracker: &mut WebRtc<FakeSocket>, tab: SocketAddr) {
         stay_on_edge: false,
         edge_room: 0,
         edge_is_reserve: false,
+        is_rush: false,
     });
     let datagram = unconnected_datagram(&response.write());
     tracker.send(std::iter::once(Transmit::new(host(NODE), &datagram)));

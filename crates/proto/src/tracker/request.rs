@@ -60,6 +60,7 @@ impl Request {
             stay_on_edge: false,
             edge_room: 0,
             edge_is_reserve: false,
+            is_rush: false,
         }
     }
 }

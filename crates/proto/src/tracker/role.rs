@@ -286,6 +286,7 @@ impl Tracker {
                 stay_on_edge: false,
                 edge_room: 0,
                 edge_is_reserve: false,
+                is_rush: false,
             });
         }
         if let Some(answer) = self.defer_to_active(request, payload) {

@@ -4,46 +4,10 @@ use std::net::SocketAddr;
 
 use swarmcast_wire::format::{Message, Reader};
 
+pub use crate::wire::{Candidate, Description};
+
 /// The last first byte that RFC 7983 leaves free.
 pub(super) const SIGNAL: u8 = 15;
-/// RTP streams travel as a candidate with this prefix and port 0. Nodes from before RTP pass it on
-/// unchanged, and their browsers ignore it.
-const RTP_PREFIX: &str = "rtp:";
-
-/// Somewhere that a tab may be reached.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Candidate {
-    /// An IP address, or the `.local` name behind which a browser hides its private one.
-    pub host: String,
-    /// The UDP port.
-    pub port: u16,
-}
-
-impl Candidate {
-    /// False for the one that carries [RTP streams](Description::with_rtp_streams).
-    pub fn is_address(&self) -> bool {
-        !self.host.starts_with(RTP_PREFIX)
-    }
-}
-
-impl From<SocketAddr> for Candidate {
-    fn from(address: SocketAddr) -> Self {
-        Self { host: address.ip().to_canonical().to_string(), port: address.port() }
-    }
-}
-
-/// One end of a WebRTC connection. Its text is safe to put in SDP.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Description {
-    /// ICE's user name fragment.
-    pub ufrag: String,
-    /// ICE's password.
-    pub password: String,
-    /// The SHA-256 of its DTLS certificate.
-    pub fingerprint: [u8; 32],
-    /// At most [`Description::MAX_CANDIDATES`]. A native node may leave out the address that it is known by.
-    pub candidates: Vec<Candidate>,
-}
 
 /// How a signal travels on this hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,50 +50,6 @@ impl SignalKind {
     }
 }
 
-impl Description {
-    /// A public and a private address in each version of IP.
-    pub const MAX_CANDIDATES: usize = 4;
-    /// The longest password, user name or host.
-    pub const MAX_TEXT: usize = 64;
-    /// The most RTP streams that one end sends.
-    pub const MAX_RTP_STREAMS: usize = 5;
-
-    /// The same, from a browser that sends RTP with these SSRCs. They displace the last candidate.
-    pub fn with_rtp_streams(mut self, ssrcs: &[u32]) -> Self {
-        if !ssrcs.is_empty() {
-            let digits = ssrcs.iter().take(Self::MAX_RTP_STREAMS).map(|it| format!("{it:08x}"));
-            let host = digits.fold(RTP_PREFIX.to_owned(), |host, it| host + &it);
-            self.candidates.truncate(Self::MAX_CANDIDATES - 1);
-            self.candidates.push(Candidate { host, port: 0 });
-        }
-        self
-    }
-
-    /// The SSRCs of the RTP streams that it sends. With none, it has only a data channel.
-    pub fn rtp_streams(&self) -> Vec<u32> {
-        let digits = self.candidates.iter().find_map(|it| it.host.strip_prefix(RTP_PREFIX));
-        let nth =
-            |index: usize| u32::from_str_radix(digits?.get(8 * index..8 * index + 8)?, 16).ok();
-        (0..Self::MAX_RTP_STREAMS).map_while(nth).collect()
-    }
-
-    /// Whether it fits the wire, and holds nothing that could end a line of SDP.
-    pub fn is_valid(&self) -> bool {
-        let is_word = |text: &String| {
-            (1..=Self::MAX_TEXT).contains(&text.len())
-                && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"+/.:-".contains(&it))
-        };
-        let hosts = self.candidates.iter().map(|candidate| &candidate.host);
-        self.candidates.len() <= Self::MAX_CANDIDATES
-            && hosts.chain([&self.ufrag, &self.password]).all(is_word)
-    }
-
-    pub(super) fn id(&self) -> u64 {
-        let hash = blake3::hash(self.password.as_bytes());
-        u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
-}
-
 impl Signal {
     pub fn kind(&self) -> SignalKind {
         if self.is_answer {
@@ -151,10 +71,9 @@ impl Signal {
         let session = from.field()?;
         let description = Description {
             fingerprint: from.array()?,
-            ufrag: read_text(from)?,
-            password: read_text(from)?,
-            candidates: from
-                .list(|from| Some(Candidate { host: read_text(from)?, port: from.u16()? }))?,
+            ufrag: from.field()?,
+            password: from.field()?,
+            candidates: from.list(Reader::field)?,
         };
         description.is_valid().then_some(Self {
             leg,
@@ -173,17 +92,8 @@ impl Signal {
             Leg::From(peer) => to.u8(4 | answer).field(&peer),
         };
         let Description { ufrag, password, fingerprint, candidates } = &self.description;
-        write_text(write_text(to.field(&self.session).bytes(fingerprint), ufrag), password);
-        candidates.iter().for_each(|it| _ = write_text(to, &it.host).field(&it.port));
+        to.field(&self.session).bytes(fingerprint).field(ufrag).field(password);
+        candidates.iter().for_each(|it| _ = to.field(it));
         message.to_vec()
     }
-}
-
-fn read_text(from: &mut Reader) -> Option<String> {
-    let len = from.u8()?;
-    String::from_utf8(from.bytes(len.into())?.to_vec()).ok()
-}
-
-fn write_text<'m>(to: &'m mut Message, text: &str) -> &'m mut Message {
-    to.u8(text.len() as u8).bytes(text.as_bytes())
 }

@@ -321,6 +321,7 @@ fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
         stay_on_edge: false,
         edge_room: 0,
         edge_is_reserve: false,
+        is_rush: false,
         token: 0,
         retry_after,
         decision,

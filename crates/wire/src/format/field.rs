@@ -137,6 +137,18 @@ impl<const N: usize> Field<'_> for [u8; N] {
     }
 }
 
+/// Its length in one byte, then UTF-8.
+impl Field<'_> for String {
+    fn read(from: &mut Reader) -> Option<Self> {
+        let len = from.u8()?;
+        String::from_utf8(from.bytes(len.into())?.to_vec()).ok()
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.u8(self.len() as u8).bytes(self.as_bytes());
+    }
+}
+
 /// The IP version, the address and the port.
 impl Field<'_> for SocketAddr {
     fn read(from: &mut Reader) -> Option<Self> {

@@ -57,6 +57,9 @@ wire_struct! {
         pub edge_is_reserve: bool = 52,
         /// For a browser by whose announcements others are counted: how many those are.
         pub headcount: Option<Headcount> = 61,
+        /// To a tab that has shown cards: its first announcement may be its last, so that is to bring
+        /// a card for each child that it has room for.
+        pub is_rush: bool = 70,
     }
 }
 

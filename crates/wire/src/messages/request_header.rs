@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use super::card::StandingCard;
 use super::qoe::QoeReport;
 use super::reach::{ProvenAddress, Reach};
 use super::screen::ScreenReport;
@@ -61,5 +62,7 @@ wire_struct! {
         pub on_edge: bool = 50,
         /// It is `on_edge`, and would book lanes again if the swarm had room.
         pub wants_lanes: bool = 51,
+        /// A native viewer's, if it takes browsers' connections.
+        pub card: Option<StandingCard> = 70,
     }
 }

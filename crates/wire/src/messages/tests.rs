@@ -117,7 +117,7 @@ prop_compose! {
         let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
         let (viewing, path) = (Viewing::ALL[usize::from(delay) % 11], DeliveryPath::ALL[usize::from(delay) % 4]);
         let screen = admitted.then_some(ScreenReport { viewing, path, nat: reach.nat, rendition: delay % 8, is_browser: lagging, session: age_s, first_picture: upload_lanes, frozen: missed, picture_age: distance });
-        RequestHeader { list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, is_imputed: admitted && lagging, screen, on_edge: delay % 2 == 1, wants_lanes: delay % 4 == 1, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
+        RequestHeader { card: nat_untested.then_some(StandingCard { fingerprint: [delay; 32], secret: [distance; 16] }), list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, is_imputed: admitted && lagging, screen, on_edge: delay % 2 == 1, wants_lanes: delay % 4 == 1, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }
 
@@ -131,7 +131,7 @@ prop_compose! {
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
         let swarm = |rendition| SwarmLoad { rendition, bitrate: Rate::kbps(token % 9_000), demand: token as u32 >> 3, supply: (token >> 32) as u32 };
         let swarms = (0..token as u8 % 4).map(swarm).collect();
-        PeerResponse {is_crowd: kind == 1, stay_on_edge: token & 32 > 0, edge_is_reserve: token & 64 > 0, edge_room: (token >> 8) as u32, headcount: (kind == 2).then_some(Headcount { viewers: token as u32, per_prefix: 3, upload_lanes: 90, issuer: 7, date: token >> 24, tag: token }), is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
+        PeerResponse { is_rush: token & 128 > 0, is_crowd: kind == 1, stay_on_edge: token & 32 > 0, edge_is_reserve: token & 64 > 0, edge_room: (token >> 8) as u32, headcount: (kind == 2).then_some(Headcount { viewers: token as u32, per_prefix: 3, upload_lanes: 90, issuer: 7, date: token >> 24, tag: token }), is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
     }
 }
 
@@ -240,9 +240,39 @@ prop_compose! {
     }
 }
 
+prop_compose! {
+    fn description()(
+        ufrag in "[a-z+/]{4}", password in "[A-Z0-9]{22,24}", ssrc in any::<u32>(),
+        ports in vec(any::<u16>(), 0..Description::MAX_CANDIDATES),
+    ) -> Description {
+        let candidates = ports.into_iter().map(|port| SocketAddr::from(([192, 0, 2, port as u8 % 2], port)).into()).collect();
+        Description { ufrag, password, fingerprint: [7; 32], candidates }.with_rtp_streams(&[ssrc])
+    }
+}
+
+prop_compose! {
+    fn deck()(
+        [is_for_children, changes_ports, is_continued] in any::<[bool; 3]>(),
+        cards in vec((any::<u16>(), description()), 0..8),
+    ) -> TrackerMessage {
+        let cards = cards.into_iter().map(|(number, description)| Card { number, description }).collect();
+        TrackerMessage::Deck(Deck { is_for_children, changes_ports, is_continued, cards, linked: vec![513] }.into())
+    }
+}
+
+prop_compose! {
+    fn introduction()(
+        peer in address(), theirs in description(), (is_parent, card, proof) in any::<(bool, u16, u64)>(),
+    ) -> TrackerMessage {
+        TrackerMessage::Introduction(Introduction { is_parent, card, peer, theirs, proof }.into())
+    }
+}
+
 fn payload() -> impl Strategy<Value = TrackerMessage> {
     let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
     prop_oneof![
+        deck(),
+        introduction(),
         any::<(u64, u64)>().prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest {
             nonce,
             cookie,

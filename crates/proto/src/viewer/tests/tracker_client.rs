@@ -59,6 +59,7 @@ fn tell(
         stay_on_edge: false,
         edge_room: 0,
         edge_is_reserve: false,
+        is_rush: false,
         token,
         decision,
         retry_after,
