@@ -1,6 +1,7 @@
 //! Measuring a server from outside, by what the kernel counts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ffi::OsString;
 use std::fs;
 use std::ops::Range;
 use std::process::Command;
@@ -79,6 +80,7 @@ impl Peak {
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub cpu_s: f64,
+    pub kernel_s: f64,
     /// The time for which the cores that we may use have been busy, or withheld by a hypervisor.
     pub cores_busy_s: f64,
     pub memory_mb: u64,
@@ -94,12 +96,31 @@ impl Usage {
         let seconds = |ticks: u64| ticks as f64 / rustix::param::clock_ticks_per_second() as f64;
         Ok(Self {
             cpu_s: seconds(user + system),
+            kernel_s: seconds(system),
             cores_busy_s: seconds(busy_ticks()?),
             memory_mb: pages * rustix::param::page_size() as u64 / 1_000_000,
             // Linux gives their number as the folder's size, since 6.2.
             descriptors: fs::metadata(format!("/proc/{pid}/fd"))?.len(),
         })
     }
+}
+
+/// For how long one thread has run, and has waited for a core.
+#[derive(Clone, Copy, Default)]
+pub struct ThreadTime {
+    pub running_s: f64,
+    pub waiting_s: f64,
+}
+
+/// By the id of each thread that process `pid` has now.
+pub fn thread_times(pid: u32) -> BTreeMap<OsString, ThreadTime> {
+    let read = |thread: fs::DirEntry| {
+        let line = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+        let seconds = |index| field(&line, index).ok().map(|ns| ns as f64 / 1e9);
+        Some((thread.file_name(), ThreadTime { running_s: seconds(0)?, waiting_s: seconds(1)? }))
+    };
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
+    threads.flatten().filter_map(read).collect()
 }
 
 fn busy_ticks() -> Result<u64> {

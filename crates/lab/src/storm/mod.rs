@@ -11,8 +11,8 @@ mod edge;
 mod layout;
 mod meter;
 mod part;
+mod phases;
 mod plan;
-
 mod record;
 mod report;
 mod schedule;

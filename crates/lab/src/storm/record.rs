@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::phases::Phases;
 use crate::histogram::Histogram;
 
 /// A server, as seen from outside its process.
@@ -13,10 +14,18 @@ pub struct ServerRecord {
     pub cpu_s: f64,
     /// The mean number of cores in use in the second half of the arrivals, or else before it was killed.
     pub cores: f64,
+    /// Those of them that were in the kernel.
+    pub kernel_cores: f64,
+    /// The share of one core that its busiest thread took meanwhile.
+    pub busiest_thread: f64,
+    /// The mean number of its threads that could have run, and were waiting for a core.
+    pub threads_waiting: f64,
     /// How many of its cores other programs used meanwhile.
     pub cores_used_by_others: f64,
     /// The most IP bytes in any sliding second, as a share of the cap.
     pub peak: f64,
+    /// IP bytes from the first arrival to the end.
+    pub bytes_sent: u64,
     pub most_descriptors: u64,
     pub most_memory_mb: u64,
     /// The share of UDP datagrams that the kernel dropped because the server did not read them.
@@ -117,6 +126,7 @@ pub struct CrowdRecord {
     pub counts: BTreeMap<Count, u64>,
     /// From arrival to joining, which is infinite for those that never did.
     pub join_times: Histogram,
+    pub phases: Phases,
     /// How many joined within the limit, by the second in which they arrived.
     pub joined_by_second: BTreeMap<i64, u64>,
     /// How late the generator was for each millisecond's work.
@@ -140,6 +150,7 @@ impl CrowdRecord {
             *self.joined_by_second.entry(second).or_default() += more;
         }
         self.join_times.merge(&other.join_times);
+        self.phases.merge(&other.phases);
         self.lateness.merge(&other.lateness);
         self.cpu_s += other.cpu_s;
         self.processes += other.processes;

@@ -11,6 +11,7 @@ use swarmcast_proto::TimeDelta;
 
 use super::layout::Layout;
 use super::part::{Part, Server, WatcherKind};
+use super::phases::{Phase, PhaseSummary};
 use super::plan::{Load, Plan};
 use super::record::{Count, CrowdRecord, MachineRecord, ServerRecord, Violations, WatcherRecord};
 use crate::histogram::Histogram;
@@ -30,6 +31,7 @@ pub struct Report {
     joined: f64,
     joins_per_s: f64,
     join_s: Waits,
+    phases: BTreeMap<Phase, PhaseSummary>,
     joins_per_core_s: f64,
     origin_cores: f64,
     origin_peak: f64,
@@ -160,6 +162,7 @@ impl Report {
             joined: joined / f64::from(plan.load.browsers()),
             joins_per_s: crowd.get(Count::JoinedInSecondHalf) as f64 / (duration / 2.0),
             join_s: Waits::of(&crowd.join_times),
+            phases: crowd.phases.summary(),
             joins_per_core_s: joined / records().map(|it| it.cpu_s).sum::<f64>(),
             origin_cores: of_busier_origin(|it| it.cores),
             origin_peak: of_busier_origin(|it| it.peak),
@@ -226,7 +229,7 @@ impl fmt::Display for Report {
         let count = |what| self.browsers.get(&what).copied().unwrap_or(0);
         let each = |what| count(what) as f64 / count(Count::Arrived).max(1) as f64;
         let percent = |share: f64| format!("{:.1}%", 100.0 * share);
-        let mut row = |name: &str, cells: &[String]| writeln!(f, "{name:<11}{}", cells.join(", "));
+        let mut row = |name: &str, cells: &[String]| writeln!(f, "{name:<12}{}", cells.join(", "));
         let joins = [
             format!("{} of {}", percent(self.joined), self.load.browsers()),
             format!("{:.0} a second in the second half", self.joins_per_s),
@@ -234,6 +237,14 @@ impl fmt::Display for Report {
             self.join_s.to_string(),
         ];
         row("Joined", &joins)?;
+        for (phase, it) in &self.phases {
+            let cells = [
+                format!("ends at {:.2} {:.2} {:.2} {:.2} s", it.p50, it.p90, it.p99, it.last),
+                format!("takes {:.2} s, or {:.2} for the slowest", it.typical, it.slowest),
+                format!("{} stuck", it.stuck),
+            ];
+            row(&format!("{phase:?}"), &cells)?;
+        }
         let steps = [
             ("loaded", Count::Loaded),
             ("admitted", Count::Admitted),
@@ -262,9 +273,14 @@ impl fmt::Display for Report {
         for (name, server) in &self.servers {
             let cells = [
                 format!(
-                    "{:.2} cores (others took {:.2})",
-                    server.cores, server.cores_used_by_others
+                    "{:.2} cores (kernel {:.2}, busiest thread {:.2}, waiting {:.2}, others {:.2})",
+                    server.cores,
+                    server.kernel_cores,
+                    server.busiest_thread,
+                    server.threads_waiting,
+                    server.cores_used_by_others
                 ),
+                format!("{} MB sent", server.bytes_sent / 1_000_000),
                 format!("peak {} of its cap", percent(server.peak)),
                 format!("{} descriptors", server.most_descriptors),
                 format!("{} MB", server.most_memory_mb),

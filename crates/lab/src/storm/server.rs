@@ -1,5 +1,6 @@
 //! A server's part: runs the shipped program, measures it, and kills it if the plan says so.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddrV4;
 use std::process::Command;
@@ -9,7 +10,7 @@ use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::clip;
-use super::meter::{self, Interfaces, Peak, Usage};
+use super::meter::{self, Interfaces, Peak, ThreadTime, Usage};
 use super::part::Server;
 use super::record::ServerRecord;
 use super::schedule::sleep_until;
@@ -101,34 +102,49 @@ fn measure(
     until: Instant,
 ) -> Result<ServerRecord> {
     let (read_before, dropped_before) = meter::udp_read_and_dropped()?;
-    let mut peak = Peak::default();
+    let schedule = stage.schedule;
+    let (from, to) = match until >= schedule.last_arrival {
+        true => (schedule.half_time, schedule.last_arrival),
+        false => (schedule.first_arrival, until + USAGE_INTERVAL),
+    };
+    let (mut peak, sent_before) = (Peak::default(), interfaces.ip_bytes_sent()?);
+    let (mut threads_at_first, mut threads_at_last) = (None, BTreeMap::new());
     let mut usages = vec![(clock::now(), Usage::of(process.0.id())?)];
     while clock::now() < until && !process.has_ended() {
         let (now, sent) = (clock::now(), interfaces.ip_bytes_sent()?);
         peak.note(now..clock::now(), sent);
         if usages.last().is_some_and(|&(at, _)| now - at >= USAGE_INTERVAL) {
             usages.push((now, Usage::of(process.0.id())?));
+            if (from..to).contains(&now) {
+                threads_at_last = meter::thread_times(process.0.id());
+                threads_at_first.get_or_insert_with(|| threads_at_last.clone());
+            }
         }
         sleep_until(now + TRAFFIC_INTERVAL);
     }
     let (read, dropped) = meter::udp_read_and_dropped()?;
     let (read, dropped) = (read - read_before, dropped - dropped_before);
 
-    let schedule = stage.schedule;
     let usage_at = |moment| {
         let later = usages.partition_point(|&(at, _)| at <= moment);
         usages[later.saturating_sub(1)].1
     };
-    let (from, to) = match until >= schedule.last_arrival {
-        true => (schedule.half_time, schedule.last_arrival),
-        false => (schedule.first_arrival, until + USAGE_INTERVAL),
-    };
     let rate =
         |of: fn(Usage) -> f64| (of(usage_at(to)) - of(usage_at(from))) / (to - from).as_secs_f64();
     let most = |of: fn(&Usage) -> u64| usages.iter().map(|(_, it)| of(it)).max().unwrap_or(0);
+    let threads_at_first = &threads_at_first.unwrap_or_default();
+    let thread_rates = |of: fn(&ThreadTime) -> f64| {
+        let at_first = move |id| threads_at_first.get(id).map_or(0.0, of);
+        let each = threads_at_last.iter().map(move |(id, last)| of(last) - at_first(id));
+        each.map(|seconds| seconds / (to - from).as_secs_f64())
+    };
     Ok(ServerRecord {
         cpu_s: usage_at(until).cpu_s - usage_at(schedule.first_arrival).cpu_s,
         cores: rate(|it| it.cpu_s),
+        kernel_cores: rate(|it| it.kernel_s),
+        busiest_thread: thread_rates(|it| it.running_s).fold(0.0, f64::max),
+        threads_waiting: thread_rates(|it| it.waiting_s).sum(),
+        bytes_sent: interfaces.ip_bytes_sent()? - sent_before,
         cores_used_by_others: rate(|it| it.cores_busy_s - it.cpu_s).max(0.0),
         peak: peak.most as f64 / stage.plan.load.cap().as_bytes_per_sec() as f64,
         most_descriptors: most(|it| it.descriptors),

@@ -16,6 +16,7 @@ use super::services::{News, Services};
 use super::sockets::Sockets;
 use super::stun::Owner;
 use super::websocket::SocketEvent;
+use crate::storm::phases::Ends;
 use crate::storm::plan::JOIN_LIMIT;
 use crate::storm::record::Count;
 
@@ -49,6 +50,7 @@ pub struct Browser {
     next_tick: Instant,
     /// A bit for each [`Count`] of a step that it has reached.
     reached: u32,
+    pub ends: Ends,
 }
 
 impl Browser {
@@ -66,7 +68,15 @@ impl Browser {
             State::Running(Core::new(arrived, owner, services))
         };
         let sockets = Sockets::new(browser, ip, services);
-        Self { owner, arrived, state, sockets, next_tick: arrived, reached: 0 }
+        Self {
+            owner,
+            arrived,
+            state,
+            sockets,
+            next_tick: arrived,
+            reached: 0,
+            ends: Ends::default(),
+        }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -222,6 +232,17 @@ impl Browser {
         let is_admitted = if core.peers.is_some() { core.viewer.is_admitted() } else { has_lease };
         let has_time = core.viewer.has_time();
         let has_joined = is_admitted && has_time && (has_parents || has_lease);
+        let handshakes = &self.sockets.handshakes;
+        let ends = [
+            handshakes.tcp.get().copied(),
+            handshakes.tls.get().copied(),
+            is_admitted.then_some(now),
+            core.viewer.has_parent().then_some(now),
+            has_joined.then_some(now),
+        ];
+        for (known, end) in self.ends.iter_mut().zip(ends) {
+            *known = known.or(end.map(|it| it - self.arrived));
+        }
         let schedule = services.stage.schedule;
         let steps = [
             (Count::Loaded, true),

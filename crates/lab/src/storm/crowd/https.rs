@@ -2,8 +2,8 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
 use http_body_util::{BodyExt, Empty};
@@ -12,6 +12,8 @@ use hyper::client::conn::http1::{self, SendRequest};
 use hyper::http::{request, response};
 use hyper::{Method, Request, header};
 use hyper_util::rt::TokioIo;
+use swarmcast_node::clock;
+use swarmcast_proto::Instant;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::client::Resumption;
@@ -70,6 +72,14 @@ pub struct Route {
     pub client: Client,
     pub from: Ipv4Addr,
     pub to: SocketAddrV4,
+    pub handshakes: Arc<Handshakes>,
+}
+
+/// When a connection first ended each of its two.
+#[derive(Default)]
+pub struct Handshakes {
+    pub tcp: OnceLock<Instant>,
+    pub tls: OnceLock<Instant>,
 }
 
 impl Route {
@@ -78,7 +88,10 @@ impl Route {
         let socket = bound.inspect_err(|_| _ = self.client.local_errors.fetch_add(1, Relaxed))?;
         socket.set_nodelay(true)?;
         let stream = socket.connect(self.to.into()).await?;
-        Ok(self.client.tls.connect((*self.to.ip()).into(), stream).await?)
+        self.handshakes.tcp.get_or_init(clock::now);
+        let stream = self.client.tls.connect((*self.to.ip()).into(), stream).await?;
+        self.handshakes.tls.get_or_init(clock::now);
+        Ok(stream)
     }
 
     /// With the headers that a browser puts in every one.

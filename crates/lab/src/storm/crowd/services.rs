@@ -45,6 +45,11 @@ impl Services {
     }
 
     pub fn route(&self, from: Ipv4Addr, server: usize) -> Route {
-        Route { client: self.client.clone(), from, to: self.servers[server] }
+        Route {
+            client: self.client.clone(),
+            from,
+            to: self.servers[server],
+            handshakes: Default::default(),
+        }
     }
 }

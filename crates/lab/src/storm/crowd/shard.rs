@@ -165,6 +165,7 @@ impl Shard {
         let Services { mut record, client, stun, .. } = self.services;
         let left_out = self.browsers.iter().filter(|(it, _)| !it.has_joined());
         record.join_times.record_infinite(left_out.count() as u64);
+        self.browsers.iter().for_each(|(it, _)| record.phases.record(it.ends));
         record.count(Count::PeerConnections, stun.opened() as u64);
         record.count(Count::LocalErrors, client.local_errors());
         record.cpu_s = Usage::of(std::process::id())?.cpu_s;

@@ -1,11 +1,13 @@
 //! One browser's WebSockets, which the core's [`TrackerSocket`] opens and closes as it does a real page's.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
 
 use rand::Rng;
 use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{SocketAction, TabSecret, TrackerSocket, is_signal};
 
+use super::https::{Handshakes, Route};
 use super::refusals::Refusals;
 use super::services::{News, Services};
 use super::websocket::{SocketEvent, WebSocket};
@@ -41,6 +43,7 @@ pub struct Sockets {
     secret: TabSecret,
     /// See [`TrackerSocket::may_be_absent`].
     pub has_stun_answer: bool,
+    pub handshakes: Arc<Handshakes>,
     /// By server.
     slots: Box<[Slot]>,
 }
@@ -48,7 +51,14 @@ pub struct Sockets {
 impl Sockets {
     pub fn new(browser: u32, ip: Ipv4Addr, services: &mut Services) -> Self {
         let slots = services.servers.iter().map(|_| Slot::default()).collect();
-        Self { browser, ip, secret: services.rng.random(), has_stun_answer: false, slots }
+        Self {
+            browser,
+            ip,
+            secret: services.rng.random(),
+            has_stun_answer: false,
+            handshakes: Arc::default(),
+            slots,
+        }
     }
 
     pub fn are_all_closed(&self) -> bool {
@@ -82,8 +92,9 @@ impl Sockets {
         let tell = move |event| _ = news.send((browser, News::Socket { server, serial, event }));
         let is_in_doubt = slot.refusals.is_in_doubt(now);
         let page = services.stage.plan.load.page.then(|| services.route(self.ip, 0));
-        slot.socket =
-            Some(WebSocket::open(services.route(self.ip, server), page, query, is_in_doubt, tell));
+        let route =
+            Route { handshakes: self.handshakes.clone(), ..services.route(self.ip, server) };
+        slot.socket = Some(WebSocket::open(route, page, query, is_in_doubt, tell));
         slot.is_connecting = !is_in_doubt;
         services.record.count(Count::SocketsTried, 1);
     }

@@ -113,6 +113,11 @@ impl ScriptedViewer {
         self.lease.current(now).is_some()
     }
 
+    /// Whether any parent is ready.
+    pub fn has_parent(&self) -> bool {
+        !self.parents.is_empty()
+    }
+
     /// Whether [`Self::ENOUGH_PARENTS`] are ready.
     pub fn has_enough_parents(&self) -> bool {
         self.parents.len() >= Self::ENOUGH_PARENTS
