@@ -10,6 +10,7 @@ export class Connection {
   #peer;
   #ice;
   #tracks;
+  #public = [];
   /** The data channel, in a browser that cannot hand it to the worker. */
   #relayed;
   #isClosed = false;
@@ -24,23 +25,31 @@ export class Connection {
    * Makes our offer or answer, and resolves when only the wait for our addresses is left. The second
    * argument has the details of the core's `Host.connect`.
    */
-  describe(create, call, observer) {
+  describe(create, call, network) {
     if (this.#isClosed) return undefined;
     // A peer connection that is closed never settles what it had begun.
     const closed = new Promise((resolve) => (this.#onClose = resolve));
-    const described = this.#describe(create, call, observer).catch(() => this.#tell("onClosed"));
+    const described = this.#describe(create, call, network).catch(() => this.#tell("onClosed"));
     return Promise.race([described, closed]);
   }
 
-  async #describe(create, { offer, gathers, streams }, observer) {
+  async #describe(create, { offer, gathers, streams }, { addresses, ice }) {
     const peer = (this.#peer = create());
     this.#addChannel();
-    this.#ice = observer.watch(peer);
+    const gathered = gathers && addresses.gather(peer, addresses.asksEach);
+    this.#ice = ice.watch(peer, () => this.#public);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await describeLocally(peer);
-    const send = () => this.#port.call("onDescribed", this.#id, peer.localDescription.sdp);
-    Promise.resolve(gathers && this.#ice.gathered)
+    const send = (found) => {
+      if (found) this.#public = addresses.of(found);
+      const lines = this.#public.map(
+        ({ priority, host, port }) =>
+          `a=candidate:0 1 udp ${priority} ${host} ${port} typ srflx\r\n`,
+      );
+      this.#port.call("onDescribed", this.#id, peer.localDescription.sdp + lines.join(""));
+    };
+    Promise.resolve(gathered)
       .then(send)
       .catch(() => this.#tell("onClosed"));
   }

@@ -25,7 +25,6 @@ export async function checkNetwork(peer, known, parents, onChanged) {
     const isLineUp = parents >= MANY_PARENTS && performance.now() - began < PROMPT_MS;
     if (!isLineUp && (known.size === 0 || known.has(candidate.address))) return;
     peer.close();
-    known.clear();
     onChanged();
   };
   peer.createDataChannel("");

@@ -12,14 +12,16 @@ const [PRINTER, BYSTANDER] = ["192.168.1.99", "11.99.0.2"];
 /** A browser may always be told of such a name, so it shows that the attacker's candidates arrived. */
 const BAIT = "1f4712db-ea17-4bcf-a596-105139dfd8bf.local";
 
-/** Runs in the attacker's page, and adds these hosts to the candidates that its player sends. */
+/** Runs in the attacker's page, and has its player send these hosts in place of its local candidates. */
 function plantCandidates(hosts) {
   const { get } = Object.getOwnPropertyDescriptor(RTCPeerConnection.prototype, "localDescription");
-  const lines = hosts.map((host) => `a=candidate:9 1 udp 1 ${host} 9100 typ host\r\n`).join("");
+  const line = (host) => `a=candidate:9 1 udp ${2 ** 32 - 1} ${host} 9100 typ srflx\r\n`;
+  const lines = hosts.map(line).join("");
   Object.defineProperty(RTCPeerConnection.prototype, "localDescription", {
     get() {
       const ours = get.call(this);
-      return ours && { type: ours.type, sdp: ours.sdp + lines };
+      const sdp = ours?.sdp.replaceAll(/^a=candidate.*\r\n/gm, "") + lines;
+      return ours && { type: ours.type, sdp };
     },
   });
 }

@@ -54,31 +54,45 @@ test("a tab with no path is told so, harms nobody, and plays once a full cone co
   await Promise.all([first, phone].map(expectToKeepPlaying));
 });
 
-/** Runs in the page. Keeps the public addresses in each offer that is read for a peer. */
-function noteDescriptions() {
-  // With a tracker this far away, spares have their addresses before they are needed.
-  const { send } = WebSocket.prototype;
-  WebSocket.prototype.send = function (bytes) {
-    setTimeout(send.bind(this, bytes.slice()), 500);
+/** Runs in the page. Counts the connections that ask for STUN, and keeps the addresses of each peer. */
+function noteConnections() {
+  Object.assign(window, { askers: 0, told: [] });
+  window.RTCPeerConnection = class extends RTCPeerConnection {
+    constructor(options) {
+      super(options);
+      window.askers += options.iceServers.length;
+    }
+
+    setRemoteDescription(description) {
+      const addresses = description.sdp.match(/[\d.:a-f]{7,}(?= \d+ typ host)/g);
+      if (addresses) window.told.push(addresses);
+      return super.setRemoteDescription(description);
+    }
   };
-  window.described = [];
-  const { get } = Object.getOwnPropertyDescriptor(RTCPeerConnection.prototype, "localDescription");
-  Object.defineProperty(RTCPeerConnection.prototype, "localDescription", {
-    get() {
-      const addresses = get.call(this).sdp.match(/\S+(?= \d+ typ srflx)/g);
-      if (addresses && get.call(this).type === "offer") described.push(addresses);
-      return get.call(this);
-    },
-  });
 }
 
-test("a connection that was made ahead of need offers an address in each version of IP", async (t) => {
-  const { internet, visit, url } = await narrowBroadcast(t, 0);
-  const profile = await newProfile(await launch(await internet.home("cone", { ipv6: true })));
-  await profile.addInitScript(noteDescriptions);
-  await expectMotion(await visit("cone", { ipv6: true }));
-  const page = await open(profile, url);
-  await page.waitForFunction(() => described.length > 0);
-  const [first] = await page.evaluate(() => described);
-  assert.equal(new Set(first.map((address) => address.includes(":"))).size, 2, `${first}`);
+/** Two tabs behind this kind of `nat`, once the first feeds the second. */
+async function linkedPair(t, ...nat) {
+  const { internet, url } = await narrowBroadcast(t, 0);
+  const pages = [];
+  for (let nth = 0; nth < 2; nth++) {
+    const profile = await newProfile(await launch(await internet.home(...nat)));
+    await profile.addInitScript(noteConnections);
+    pages.push(await open(profile, url));
+    await expectMotion(pages[nth]);
+  }
+  await until(pages[0], (seen) => seen.forwarded > 100_000);
+  return Promise.all(pages.map((it) => it.evaluate("({ askers, told })")));
+}
+
+test("one connection asks for STUN, and the others offer an address in each version of IP", async (t) => {
+  const [first, second] = await linkedPair(t, "cone", { ipv6: true });
+  assert.deepEqual([first.askers, second.askers], [1, 1]);
+  const offered = first.told.find((it) => it.includes("11.4.0.2"));
+  assert.equal(new Set(offered?.map((it) => it.includes(":"))).size, 2, `${first.told}`);
+});
+
+test("tabs whose NATs change ports link to each other, since each connection then asks", async (t) => {
+  const pair = await linkedPair(t, "shifting cone");
+  assert(pair.every((it) => it.askers > 1));
 });

@@ -1,8 +1,9 @@
 //! Between a browser's SDP and the [`Description`] that travels.
 
 use std::fmt::Write;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
+use swarmcast_proto::is_public;
 use swarmcast_proto::webrtc::{Candidate, Description};
 
 /// Which end of the exchange a description is, and from what kind of node.
@@ -18,11 +19,7 @@ pub fn read(sdp: &str) -> Option<Description> {
     let values = |name| sdp.lines().filter_map(move |line| line.strip_prefix(name));
     let digits = values("a=fingerprint:sha-256 ").next()?.split(':');
     let fingerprint: Option<Vec<u8>> = digits.map(|it| u8::from_str_radix(it, 16).ok()).collect();
-    let mut candidates: Vec<_> = values("a=candidate:").filter_map(read_candidate).collect();
-    // Public addresses come last in SDP, and matter most.
-    candidates.reverse();
-    candidates.dedup();
-    candidates.truncate(Description::MAX_CANDIDATES);
+    let candidates = most_useful(values("a=candidate:").filter_map(read_candidate).collect());
     let mut streams: Vec<u32> =
         values("a=ssrc:").filter_map(|it| it.split(' ').next()?.parse().ok()).collect();
     streams.dedup();
@@ -35,12 +32,48 @@ pub fn read(sdp: &str) -> Option<Description> {
     Some(description.with_rtp_streams(&streams))
 }
 
-fn read_candidate(line: &str) -> Option<Candidate> {
-    let [_, _, transport, _, host, port, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
+/// A candidate, and what its browser says of it.
+struct Gathered {
+    candidate: Candidate,
+    /// A server saw it, so it leads to the internet.
+    is_reflexive: bool,
+    priority: u32,
+}
+
+fn read_candidate(line: &str) -> Option<Gathered> {
+    // Firefox also gathers for RTCP, as component 2, on ports that will not be used.
+    let [_, "1", transport, priority, host, port, _, kind, ..] =
+        line.split(' ').collect::<Vec<_>>()[..]
+    else {
         return None;
     };
-    let candidate = Candidate { host: host.into(), port: port.parse().ok()? };
-    transport.eq_ignore_ascii_case("udp").then_some(candidate)
+    transport.eq_ignore_ascii_case("udp").then_some(Gathered {
+        candidate: Candidate { host: host.into(), port: port.parse().ok()? },
+        is_reflexive: kind == "srflx",
+        priority: priority.parse().ok()?,
+    })
+}
+
+/// As many as a description holds, best first: a public address in each version of IP, then private
+/// ones for peers on the same network, and last further public ones, which lead where the first do.
+fn most_useful(mut gathered: Vec<Gathered>) -> Vec<Candidate> {
+    let public_version = |it: &Candidate| {
+        let address = SocketAddr::new(it.host.parse().ok()?, it.port);
+        is_public(address).then_some(address.is_ipv4())
+    };
+    let mut chosen: Vec<Candidate> = Vec::new();
+    while chosen.len() < Description::MAX_CANDIDATES {
+        let worth = |it: &&Gathered| {
+            let version = public_version(&it.candidate);
+            let is_further = chosen.iter().any(|other| public_version(other) == version);
+            let reach = if version.is_none() { 1 } else { 2 * u8::from(!is_further) };
+            (reach, it.is_reflexive, it.priority)
+        };
+        let Some(best) = gathered.iter().max_by_key(worth) else { break };
+        chosen.push(best.candidate.clone());
+        gathered.retain(|it| !chosen.contains(&it.candidate));
+    }
+    chosen
 }
 
 /// SDP for a peer's description.
@@ -90,23 +123,45 @@ mod tests {
 
     #[test]
     fn a_public_address_is_kept_however_many_private_ones_come_before_it() {
-        let hosts = ["a.local", "b.local", "c.local", "d.local", "e.local", "203.0.113.9"];
+        let hosts = ["a.local", "b.local", "c.local", "d.local", "e.local", "64.0.113.9"];
         let sdp =
             write(&description(&hosts), OFFER) + "a=candidate:9 1 tcp 1 f.local 9 typ host\r\n";
         assert_eq!(
             read(&sdp),
-            Some(description(&["203.0.113.9", "e.local", "d.local", "c.local"]))
+            Some(description(&["64.0.113.9", "a.local", "b.local", "c.local"]))
         );
     }
 
     #[test]
+    fn each_version_of_ip_and_the_local_network_get_a_place_whatever_the_order() {
+        let mut lines = [
+            "1 udp 900 192.168.1.2 7 typ host",
+            "1 udp 800 172.17.0.1 7 typ host",
+            "1 udp 700 172.18.0.1 7 typ host",
+            "1 udp 950 2a00::5 7 typ host",
+            "1 udp 940 2a00::6 7 typ host",
+            "1 udp 990 25.0.0.1 7 typ host",
+            "1 udp 90 64.0.0.9 7 typ srflx",
+            "1 udp 80 64.0.0.9 8 typ srflx",
+            "2 udp 99 64.0.0.9 9 typ srflx",
+        ];
+        for _ in 0..lines.len() {
+            lines.rotate_left(1);
+            let sdp = write(&description(&[]), OFFER)
+                + &lines.map(|it| format!("a=candidate:1 {it}\r\n")).concat();
+            let best = ["64.0.0.9", "2a00::5", "192.168.1.2", "172.17.0.1"];
+            assert_eq!(read(&sdp), Some(description(&best)));
+        }
+    }
+
+    #[test]
     fn rtp_streams_take_the_place_of_the_last_private_address_and_are_no_address_themselves() {
-        let sdp = write(&description(&["a.local", "b.local", "c.local", "203.0.113.9"]), OFFER)
+        let sdp = write(&description(&["a.local", "b.local", "c.local", "64.0.113.9"]), OFFER)
             + "a=ssrc:7 cname:x\r\na=ssrc:7 msid:- y\r\na=ssrc:4294967295 cname:x\r\n";
         let ours = read(&sdp).unwrap();
         assert!(ours.is_valid() && ours.rtp_streams() == [7, u32::MAX]);
         let theirs = read(&write(&ours, OFFER));
-        assert_eq!(theirs, Some(description(&["b.local", "c.local", "203.0.113.9"])));
+        assert_eq!(theirs, Some(description(&["64.0.113.9", "a.local", "b.local"])));
     }
 
     #[test]

@@ -12,6 +12,7 @@ export const SERVER_NAME = "live.test";
 const FORWARDING = "echo 1 | tee /proc/sys/net/ipv[46]/conf/all/forwarding";
 const NATS = {
   cone: "",
+  "shifting cone": "",
   symmetric: "",
   "full cone": "iif wan meta l4proto udp dnat ip to 192.168.1.2",
 };
@@ -75,7 +76,8 @@ export class KernelInternet {
   }
 
   /**
-   * A computer behind a router, whose `nat` is a cone, a full cone or symmetric.
+   * A computer behind a router, whose `nat` is a cone, a shifting cone that changes ports,
+   * a full cone or symmetric.
    * With `httpsOnly`, the router lets out nothing but TCP to port 443.
    */
   async home(nat, { ipv6 = false, httpsOnly = false } = {}) {
@@ -83,6 +85,8 @@ export class KernelInternet {
     const [n, computer] = [router.site, await this.#addHost("192.168.1.2")];
     const drop = "iif wan ct state new ct status & dnat == 0 drop;";
     const wall = httpsOnly ? "iif lan tcp dport 443 accept; iif lan drop;" : "";
+    const shift =
+      nat === "shifting cone" ? "oif wan ip protocol udp masquerade to :2000-29999" : "";
     sh(
       router,
       `ip link add lan up type veth peer wan gso_max_segs 1 netns ${computer.pid}
@@ -94,6 +98,7 @@ export class KernelInternet {
           chain pre { type nat hook prerouting priority -100; ${NATS[nat]}; }
           chain post {
             type nat hook postrouting priority 100
+            ${shift}
             oif wan meta nfproto ipv4 masquerade ${nat === "symmetric" ? "fully-random" : ""}
           }
         }\nEND`,
