@@ -327,7 +327,8 @@ lists:
 storm: web build
 	@scripts/setup.sh chromium ffmpeg namespaces nginx
 	target/release/swarmcast-lab storm run --player web/dist $(RATE:%=--rate %) $(DURATION:%=--duration %) $(CORES:%=--cores %) \
-		$(TRACKERS:%=--trackers %) $(HTTP_SHARE:%=--http-share %) $(KILL:%=--kill %) $(LOSS:%=--loss %) $(ROUND_TRIP_MS:%=--round-trip-ms %) \
+		$(TRACKERS:%=--trackers %) $(HTTP_SHARE:%=--http-share %) $(CHANGED_PORTS:%=--changed-ports %) \
+		$(KILL:%=--kill %) $(LOSS:%=--loss %) $(ROUND_TRIP_MS:%=--round-trip-ms %) \
 		$(if $(STANDBY:0=),--standby) $(if $(PAGE:0=),--page) $(if $(PAID:0=),--paid) \
 		$(if $(REPORT),--report "$(REPORT)") $(if $(PROGRAM),--program "$(PROGRAM)") $(OPTIONS)
 

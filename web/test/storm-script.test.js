@@ -18,6 +18,8 @@ const [CROWD, FIRST_OF_CROWD] = ["100.64.0.0/24", "100.64.0.1"];
 const STUN_REQUEST_BYTES = 48;
 /** The first request, the keepalive, and four repeats of that. */
 const STUN_REQUESTS = 6;
+/** By then a connection that keeps its STUN server has asked again. */
+const KEEPALIVE_MS = 12_000;
 
 const [TRACKER_MESSAGE, SIGNAL] = [4, 15];
 const TRACKER_MESSAGES = { 0: "time request", 2: "peer request", 3: "announcement", 12: "lease" };
@@ -111,11 +113,21 @@ class Traffic {
     return median((await this.stunPorts(STUN_REQUESTS)).map((it) => it[nth + 1] - it[nth]));
   }
 
-  /** Waits until it has joined, and then until it has repeated STUN requests whose answers are lost. */
-  async follow() {
+  /** Gives its STUN requests other ports, as some NATs do. */
+  changePorts() {
+    const request = `ip daddr ${this.origin.ip} ip protocol udp`;
+    return sh(this.host, `nft insert rule ip tap share ${request} masquerade to :2000-29999`);
+  }
+
+  /** Waits until it has joined. */
+  async join() {
     const hasJoined = () => this.parentsCalled >= 8 && this.messages("announcement").length > 0;
     await waitFor("a join", hasJoined);
     this.portsAtJoin = (await this.stunPorts()).length;
+  }
+
+  /** Waits until it has repeated STUN requests whose answers are lost. */
+  async repeat() {
     await sh(
       this.host,
       `nft 'table ip tap { chain deafen { type filter hook input priority 0;
@@ -125,11 +137,13 @@ class Traffic {
   }
 }
 
-test("a scripted browser asks of the origin what Chromium does", async (t) => {
+/** Has one of each join, and compares what they have asked by then. */
+async function joinBoth(t, { changesPorts }) {
   const stage = new Stage(t);
   const [host, crowd, profile] = [await stage.host(), await stage.host(), await stage.profile()];
   const plan = `${scratchFolder(stage.network)}/plan`;
   const load = "--rate 1 --duration 1 --warm-up 3 --tail 90 --page".split(" ");
+  load.push("--changed-ports", changesPorts ? "1" : "0");
   const addresses = ["--origin", `${host.ip}:7350`, "--crowd", CROWD];
   const planned = await storm(crowd, "plan", plan, load, addresses, "--player", DIST);
   assert.equal(planned.status, 0, planned.output);
@@ -145,9 +159,10 @@ test("a scripted browser asks of the origin what Chromium does", async (t) => {
   await sh(crowd, `ip route add local ${CROWD} dev lo`);
   const real = await Traffic.tap(profile.host, profile.host.ip, host, pem);
   const script = await Traffic.tap(crowd, FIRST_OF_CROWD, host, pem);
+  if (changesPorts) await real.changePorts();
   storm(crowd, "part", plan, "crowd-0", startSoon());
   await open(profile, `https://${host.ip}:7350/`);
-  await Promise.all([real.follow(), script.follow()]);
+  await Promise.all([real.join(), script.join()]);
 
   assert.deepEqual([...script.requests, VIDEO].sort(), real.requests);
   assert.deepEqual(script.texts, real.texts);
@@ -162,9 +177,21 @@ test("a scripted browser asks of the origin what Chromium does", async (t) => {
     await expectAlike(`bytes in the first ${kind}`, 20, (it) => it.messages(kind)[0].length);
   }
   await expectAlike("parents called", 5, (it) => it.parentsCalled);
+  return { both: [real, script], expectAlike };
+}
+
+test("a scripted browser asks of the origin what Chromium does", async (t) => {
+  const { expectAlike } = await joinBoth(t, { changesPorts: false });
+  await sleep(KEEPALIVE_MS);
+  await expectAlike("STUN requests", 2, async (it) => (await it.stunPorts()).flat().length);
+});
+
+test("behind a NAT that changes ports, it asks for STUN as often as Chromium does", async (t) => {
+  const { both, expectAlike } = await joinBoth(t, { changesPorts: true });
+  await Promise.all(both.map((it) => it.repeat()));
   await expectAlike("ports that ask for STUN", 8, (it) => it.portsAtJoin);
   for (let nth = 0; nth + 1 < STUN_REQUESTS; nth++) {
-    const slack = 0.15 + 0.15 * (await real.stunWait(nth));
+    const slack = 0.15 + 0.15 * (await both[0].stunWait(nth));
     await expectAlike(`seconds after STUN request ${nth}`, slack, (it) => it.stunWait(nth));
   }
 });

@@ -1,5 +1,6 @@
 //! Scenarios, the simulator, the real-socket runner, checkers and reports.
 
+mod address_search;
 pub mod attackers;
 pub mod check;
 pub mod configs;

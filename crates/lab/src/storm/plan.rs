@@ -42,6 +42,9 @@ pub struct Load {
     /// This share of them allow no peers, and live on leases. It needs an edge
     #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
     pub http_share: f64,
+    /// This share of them are behind a NAT that changes ports, so that each of their connections asks for STUN
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0)]
+    pub changed_ports: f64,
     /// Kill this server, or both: `tracker,origin` kills the origin 5 s after the tracker
     #[arg(long, value_name = "SERVER", value_delimiter = ',')]
     pub kill: Vec<Victim>,
@@ -168,6 +171,10 @@ impl Load {
             ensure!(at < self.duration + self.tail, "--kill-at is after the end");
         }
         ensure!((0.0..=1.0).contains(&self.http_share), "--http-share is a share, such as 0.2");
+        ensure!(
+            (0.0..=1.0).contains(&self.changed_ports),
+            "--changed-ports is a share, such as 0.3"
+        );
         ensure!(self.http_share == 0.0 || addresses.edge.is_some(), "--http-share needs an edge");
         if let Some(player) = &self.player {
             let has_page = player.join("index.html").is_file();

@@ -85,6 +85,9 @@ impl Browser {
 
     pub fn on_stun_answer(&mut self, now: Instant, services: &mut Services) {
         self.sockets.has_stun_answer = true;
+        if let State::Running(core) = &mut self.state {
+            core.peers.iter_mut().for_each(|it| it.on_stun_answer(now, &services.stun));
+        }
         self.reach(now, Count::HadStunAnswer, services);
     }
 
@@ -283,8 +286,10 @@ impl Core {
             params: &Params::DEFAULT,
         };
         let uses_peers = !services.rng.random_bool(plan.load.http_share);
+        let (changes_ports, seed) =
+            (services.rng.random_bool(plan.load.changed_ports), services.rng.random());
         let peers =
-            uses_peers.then(|| Peers::new(now, owner, services.rng.random(), &mut services.stun));
+            uses_peers.then(|| Peers::new(now, owner, changes_ports, seed, &mut services.stun));
         services.record.count(Count::OnHttpAlone, (!uses_peers).into());
         let mut viewer = ScriptedViewer::new(&config, now);
         viewer.set_uses_peers(uses_peers);

@@ -3,7 +3,6 @@
 //! The core's [`Signalling`] decides when each is made and what is said. A connection goes no further
 //! than the answer. It is then *ready* if each end has told the other a public address.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use rand::distr::Alphanumeric;
@@ -14,17 +13,12 @@ use swarmcast_proto::webrtc::{Candidate, Description, Signalling, Step, is_tab};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::stun::{Owner, PortId, Stun};
+use crate::address_search::{AddressSearch, GATHERING_TIME, Source};
 
 /// As in a real page.
 const MAX_CONNECTIONS: usize = 96;
-/// Chromium makes spares one after another, and each takes about this long.
-const MAKING_TIME: TimeDelta = TimeDelta::millis(5);
-/// The same for offers and answers.
+/// Chromium describes connections one after another, and each takes about this long.
 const DESCRIBING_TIME: TimeDelta = TimeDelta::millis(10);
-/// If no STUN server has answered by then, a page makes do with its local address. See `web/src/ice.js`.
-const GATHERING_TIME: TimeDelta = TimeDelta::secs(1);
-/// It then asks a second server too, for this long.
-const DOUBT_TIME: TimeDelta = TimeDelta::secs(30);
 const LOCAL_NAME: &str = "01234567-89ab-4def-8123-456789abcdef.local";
 
 pub enum PeerEvent {
@@ -37,19 +31,21 @@ pub enum PeerEvent {
 /// A connection that is not ready yet.
 struct Call {
     peer: SocketAddr,
-    port: PortId,
+    /// `None` while it waits for the finder.
+    end: Option<End>,
     /// The peer has made the offer, and that had a public address.
     is_from_reachable: bool,
-    stage: CallStage,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum CallStage {
+/// Our end of a connection.
+#[derive(Clone, Copy)]
+struct End {
+    port: PortId,
+    source: Source,
     /// Its description can go from then on, once it has its public address.
-    Gathering(Instant),
-    Described {
-        is_reachable: bool,
-    },
+    made: Instant,
+    /// Once it has gone, whether it had one.
+    was_reachable: Option<bool>,
 }
 
 pub struct Peers {
@@ -57,15 +53,12 @@ pub struct Peers {
     owner: Owner,
     /// How many ports it has opened.
     opened: u8,
-    /// The connection to nobody by which a page first finds its address, and when that is closed.
-    finder: Option<(PortId, Instant)>,
-    spares: VecDeque<PortId>,
+    search: AddressSearch,
+    finder: Option<PortId>,
     calls: Vec<Call>,
     ready: Vec<PortId>,
-    /// Until when the browser is busy making spares, and making descriptions.
-    making_until: Instant,
+    /// Until when the browser is busy making descriptions.
     describing_until: Instant,
-    doubt_ends: Instant,
     rng: Pcg32,
 }
 
@@ -79,20 +72,26 @@ fn random_word(rng: &mut Pcg32, len: usize) -> String {
 }
 
 impl Peers {
-    pub fn new(now: Instant, owner: Owner, seed: u64, stun: &mut Stun) -> Self {
-        Self {
+    pub fn new(
+        now: Instant,
+        owner: Owner,
+        changes_ports: bool,
+        seed: u64,
+        stun: &mut Stun,
+    ) -> Self {
+        let mut peers = Self {
             signalling: Signalling::in_tab(MAX_CONNECTIONS, now),
             owner,
-            opened: 1,
-            finder: Some((stun.open(now, owner, 0), now + GATHERING_TIME * 2)),
-            spares: VecDeque::new(),
+            opened: 0,
+            search: AddressSearch::new(changes_ports),
+            finder: None,
             calls: Vec::new(),
             ready: Vec::new(),
-            making_until: now,
             describing_until: now,
-            doubt_ends: now,
             rng: Pcg32::seed_from_u64(seed),
-        }
+        };
+        peers.find_address(now, stun);
+        peers
     }
 
     /// Calls a `parent` that the server at `via` has named.
@@ -118,30 +117,36 @@ impl Peers {
 
     /// Whether it asks a second server for STUN too.
     pub fn is_in_doubt(&self, now: Instant) -> bool {
-        now < self.doubt_ends
+        now < self.search.doubt_ends()
     }
 
     /// New connections ask these `servers` for STUN.
     pub fn tick(&mut self, now: Instant, servers: [Option<u8>; 2], stun: &mut Stun) {
         let second = servers[1].filter(|_| servers[1] != servers[0]);
         let old = std::mem::replace(&mut self.owner.servers, [servers[0], second]);
-        let has_address =
-            !self.ready.is_empty() || self.spares.iter().any(|&it| stun.is_answered(it));
-        if old[0] != servers[0] && !has_address {
-            for spare in std::mem::take(&mut self.spares) {
-                stun.close(spare);
-                self.take_step(now, Step::AddSpare, stun);
-            }
+        if old[0] != servers[0] && self.search.on_new_server(now) {
+            self.open_finder(now, stun);
         }
         self.signalling.tick(now);
-        if let Some((port, _)) = self.finder.take_if(|(_, closes)| now >= *closes) {
-            stun.close(port);
+        if self.search.poll_close(now) {
+            self.finder.take().into_iter().for_each(|port| stun.close(port));
         }
     }
 
-    /// When the next description is due.
+    /// One of its connections has had its first answer.
+    pub fn on_stun_answer(&mut self, now: Instant, stun: &Stun) {
+        if self.finder.is_some_and(|port| stun.is_answered(port)) {
+            self.search.on_answer(now);
+        }
+    }
+
+    /// When the next connection or description is due.
     pub fn next_timer(&self, stun: &Stun) -> Instant {
-        self.calls.iter().map(|call| call.due(stun)).min().unwrap_or(Instant::NEVER)
+        self.calls.iter().map(|call| self.due(call, stun)).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn due(&self, call: &Call, stun: &Stun) -> Instant {
+        call.end.map_or(self.search.waits_until(), |end| end.due(stun))
     }
 
     /// The next thing that has happened. Drain it after every call.
@@ -150,8 +155,8 @@ impl Peers {
             let event = match self.signalling.poll() {
                 Some(step) => self.take_step(now, step, stun),
                 None => {
-                    let index = self.calls.iter().position(|call| call.due(stun) <= now)?;
-                    self.describe(now, index, stun)
+                    let index = self.calls.iter().position(|call| self.due(call, stun) <= now)?;
+                    self.advance_call(now, index, stun)
                 }
             };
             if event.is_some() {
@@ -162,14 +167,33 @@ impl Peers {
 
     /// The page has been closed.
     pub fn close(self, stun: &mut Stun) {
-        let others = self.calls.iter().map(|it| it.port).chain(self.finder.map(|(port, _)| port));
-        others.chain(self.spares).chain(self.ready).for_each(|port| stun.close(port));
+        let ends = self.calls.iter().filter_map(|it| it.end).map(|it| it.port);
+        ends.chain(self.finder).chain(self.ready).for_each(|port| stun.close(port));
     }
 
-    fn open_port(&mut self, at: Instant, stun: &mut Stun) -> PortId {
-        let port = stun.open(at, self.owner, self.opened);
+    fn find_address(&mut self, now: Instant, stun: &mut Stun) {
+        if self.search.find(now) {
+            self.open_finder(now, stun);
+        }
+    }
+
+    fn open_finder(&mut self, now: Instant, stun: &mut Stun) {
+        let port = self.open_port(now, true, stun);
+        self.finder.replace(port).into_iter().for_each(|old| stun.close(old));
+    }
+
+    fn open_port(&mut self, at: Instant, asks: bool, stun: &mut Stun) -> PortId {
+        let owner = if asks { self.owner } else { Owner { servers: [None; 2], ..self.owner } };
+        let port = stun.open(at, owner, self.opened);
         self.opened = self.opened.wrapping_add(1);
         port
+    }
+
+    fn make_end(&mut self, now: Instant, stun: &mut Stun) -> End {
+        let (begins, source) = (self.describing_until.max(now), self.search.source());
+        self.describing_until = begins + DESCRIBING_TIME;
+        let port = self.open_port(begins, source == Source::Asked, stun);
+        End { port, source, made: self.describing_until, was_reachable: None }
     }
 
     fn call_with(&self, peer: SocketAddr) -> Option<usize> {
@@ -178,67 +202,71 @@ impl Peers {
 
     fn take_step(&mut self, now: Instant, step: Step, stun: &mut Stun) -> Option<PeerEvent> {
         match step {
-            Step::AddSpare => {
-                self.making_until = self.making_until.max(now) + MAKING_TIME;
-                let port = self.open_port(self.making_until, stun);
-                self.spares.push_back(port);
-            }
-            Step::DropSpare => stun.close(self.spares.pop_front()?),
             Step::Connect(peer, offer) => {
-                let begins = self.describing_until.max(now);
-                self.describing_until = begins + DESCRIBING_TIME;
-                let port = self.spares.pop_front().unwrap_or_else(|| self.open_port(begins, stun));
+                self.find_address(now, stun);
                 let is_from_reachable = offer.is_some_and(|it| is_reachable(peer, &it));
-                let stage = CallStage::Gathering(self.describing_until);
-                self.calls.push(Call { peer, port, is_from_reachable, stage });
+                self.calls.push(Call { peer, end: None, is_from_reachable });
             }
             Step::Answered(peer, answer) => {
                 let index = self.call_with(peer)?;
-                let is_ours_good =
-                    self.calls[index].stage == CallStage::Described { is_reachable: true };
-                if is_ours_good && is_reachable(peer, &answer) {
-                    self.ready.push(self.calls.remove(index).port);
+                let end = self.calls[index].end?;
+                if end.was_reachable == Some(true) && is_reachable(peer, &answer) {
+                    self.calls.remove(index);
+                    self.ready.push(end.port);
                     self.signalling.hang_up(peer);
                     return Some(PeerEvent::ParentReady(peer));
                 }
             }
             // Signalling gives up on those that are ready too, since they never open. Their ports stay.
-            Step::HangUp(peer) => stun.close(self.calls.remove(self.call_with(peer)?).port),
+            Step::HangUp(peer) => stun.close(self.calls.remove(self.call_with(peer)?).end?.port),
             Step::Send(to, signal) => return Some(PeerEvent::Send(to, signal)),
-            Step::Relay(..) => {}
+            Step::Relay(..) | Step::AddSpare | Step::DropSpare => {}
         }
         None
     }
 
-    fn describe(&mut self, now: Instant, index: usize, stun: &Stun) -> Option<PeerEvent> {
-        let call = &mut self.calls[index];
-        let (address, is_reachable) = (stun.address(call.port), stun.is_answered(call.port));
+    /// Makes its connection, or else describes that.
+    fn advance_call(&mut self, now: Instant, index: usize, stun: &mut Stun) -> Option<PeerEvent> {
+        let Call { peer, end, is_from_reachable } = self.calls[index];
+        let Some(end) = end else {
+            self.calls[index].end = Some(self.make_end(now, stun));
+            return None;
+        };
+        let (ours, is_reachable) = self.describe(now, end, stun);
+        self.signalling.on_described(now, peer, ours);
+        self.calls[index].end = Some(End { was_reachable: Some(is_reachable), ..end });
+        (is_reachable && is_from_reachable).then(|| {
+            self.calls.remove(index);
+            self.ready.push(end.port);
+            PeerEvent::ChildReady
+        })
+    }
+
+    /// Also says whether that has a public address.
+    fn describe(&mut self, now: Instant, end: End, stun: &Stun) -> (Description, bool) {
+        let is_reachable = self.search.source() == Source::Inferred || stun.is_answered(end.port);
         if !is_reachable {
-            self.doubt_ends = now + DOUBT_TIME;
+            self.search.on_silence(now);
         }
+        let address = stun.address(end.port);
         let local = Candidate { host: LOCAL_NAME.into(), port: address.port() };
         let ours = Description {
             ufrag: random_word(&mut self.rng, 4),
             password: random_word(&mut self.rng, 24),
             fingerprint: [0; 32],
-            candidates: [local].into_iter().chain(is_reachable.then(|| address.into())).collect(),
+            candidates: is_reachable.then(|| address.into()).into_iter().chain([local]).collect(),
         };
-        self.signalling.on_described(now, call.peer, ours.with_rtp_streams(&[self.rng.random()]));
-        call.stage = CallStage::Described { is_reachable };
-        (is_reachable && call.is_from_reachable).then(|| {
-            self.ready.push(self.calls.remove(index).port);
-            PeerEvent::ChildReady
-        })
+        (ours.with_rtp_streams(&[self.rng.random()]), is_reachable)
     }
 }
 
-impl Call {
+impl End {
     /// When its description is to go.
     fn due(&self, stun: &Stun) -> Instant {
-        match self.stage {
-            CallStage::Gathering(from) if stun.is_answered(self.port) => from,
-            CallStage::Gathering(from) => from + GATHERING_TIME,
-            CallStage::Described { .. } => Instant::NEVER,
+        match self.source {
+            _ if self.was_reachable.is_some() => Instant::NEVER,
+            Source::Asked if !stun.is_answered(self.port) => self.made + GATHERING_TIME,
+            _ => self.made,
         }
     }
 }

@@ -1,0 +1,90 @@
+//! When a page asks for STUN, for the storm's browsers and the simulator's. It follows `web/src/addresses.js`.
+//!
+//! One connection to nobody, the *finder*, asks. If the NAT has kept its port, every other connection's
+//! address follows from the answer. If not, each of them must ask.
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+/// If no server has answered by then, a page makes do with its local address.
+pub const GATHERING_TIME: TimeDelta = TimeDelta::secs(1);
+const FINDER_LIFE: TimeDelta = TimeDelta::secs(2);
+/// After such a silence it asks a second server too, for this long.
+const DOUBT_TIME: TimeDelta = TimeDelta::secs(30);
+/// An older answer is still used, but the next connection has it checked.
+const FRESH_TIME: TimeDelta = TimeDelta::secs(60);
+
+/// How a new connection comes by its public address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The finder has had no answer.
+    Unknown,
+    Inferred,
+    Asked,
+}
+
+pub struct AddressSearch {
+    /// What the NAT does, which the page learns only from an answer.
+    changes_ports: bool,
+    answered: Option<Instant>,
+    /// When the finder was opened, if it is still open.
+    finder: Option<Instant>,
+    doubt_ends: Instant,
+}
+
+impl AddressSearch {
+    pub fn new(changes_ports: bool) -> Self {
+        Self { changes_ports, answered: None, finder: None, doubt_ends: Instant::LONG_AGO }
+    }
+
+    pub fn source(&self) -> Source {
+        match (self.answered, self.changes_ports) {
+            (None, _) => Source::Unknown,
+            (Some(_), false) => Source::Inferred,
+            (Some(_), true) => Source::Asked,
+        }
+    }
+
+    /// A connection is to be made. Returns whether a finder is to be opened.
+    pub fn find(&mut self, now: Instant) -> bool {
+        let is_known = self.answered.is_some_and(|at| self.changes_ports || now - at < FRESH_TIME);
+        let opens = !is_known && self.finder.is_none();
+        self.finder = self.finder.or(opens.then_some(now));
+        opens
+    }
+
+    /// The page has another server. Returns whether a new finder is to take the place of any other.
+    pub fn on_new_server(&mut self, now: Instant) -> bool {
+        self.finder = self.finder.filter(|_| self.answered.is_some());
+        self.answered.is_none() && self.find(now)
+    }
+
+    /// The finder has been answered.
+    pub fn on_answer(&mut self, now: Instant) {
+        self.answered = Some(now);
+    }
+
+    /// A connection has waited in vain for its address.
+    pub fn on_silence(&mut self, now: Instant) {
+        self.doubt_ends = now + DOUBT_TIME;
+    }
+
+    /// Until when a second server is asked too.
+    pub fn doubt_ends(&self) -> Instant {
+        self.doubt_ends
+    }
+
+    /// Until when new connections wait for the finder.
+    pub fn waits_until(&self) -> Instant {
+        let opened = self.finder.filter(|_| self.answered.is_none());
+        opened.map_or(Instant::LONG_AGO, |at| at + GATHERING_TIME)
+    }
+
+    /// Whether the finder is to be closed now. Ask every tenth of a second or so.
+    pub fn poll_close(&mut self, now: Instant) -> bool {
+        let Some(opened) = self.finder else { return false };
+        if now - opened >= GATHERING_TIME && self.answered.is_none_or(|at| at < opened) {
+            self.on_silence(now);
+        }
+        self.finder.take_if(|_| now - opened >= FINDER_LIFE).is_some()
+    }
+}
