@@ -126,10 +126,7 @@ mod tests {
         let hosts = ["a.local", "b.local", "c.local", "d.local", "e.local", "64.0.113.9"];
         let sdp =
             write(&description(&hosts), OFFER) + "a=candidate:9 1 tcp 1 f.local 9 typ host\r\n";
-        assert_eq!(
-            read(&sdp),
-            Some(description(&["64.0.113.9", "a.local", "b.local", "c.local"]))
-        );
+        assert_eq!(read(&sdp), Some(description(&["64.0.113.9", "a.local", "b.local", "c.local"])));
     }
 
     #[test]
