@@ -330,3 +330,24 @@ fn flood_an_edge(flags: &str, least: usize) {
     );
     assert!((0..10).all(|_| passes(4)));
 }
+
+#[test]
+fn the_edges_file_needs_no_editing_for_a_certificate_that_is_not_certbots() {
+    let (rig, edge) = (Rig::new(), Rig::new());
+    let request =
+        "req -x509 -newkey ed25519 -nodes -subj /CN=edge.test -keyout key.pem -out chain.pem";
+    let mut openssl = Command::new("openssl");
+    Process::spawn(openssl.args(request.split(' ')).current_dir(edge.path(""))).succeeds();
+    let [chain, key, socket] =
+        ["chain.pem", "key.pem", "edge"].map(|it| edge.path(it).display().to_string());
+    let flags = FLAGS.replace("http://", "https://");
+    let _origin = rig.origin(&format!("{flags} --edge-tls-cert {chain} --edge-tls-key {key}"));
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+
+    let site = site_in(&edge, &rig, [&address(&rig), STANDBY])
+        .replace("listen 443", &format!("listen unix:{socket}"));
+    let _nginx = nginx(&edge, &site, "edge");
+    let mut openssl = Command::new("openssl");
+    let verified = ["s_client", "-verify_return_error", "-CAfile", &chain, "-unix", &socket];
+    Process::spawn(openssl.args(verified).stdin(std::process::Stdio::null())).succeeds();
+}

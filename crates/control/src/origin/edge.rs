@@ -41,6 +41,12 @@ pub struct Args {
     /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit, or "unlimited"
     #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_budget)]
     pub edge_budget: Option<Rate>,
+    /// Where an https:// edge keeps its PEM certificate chain, for the nginx file [default: where certbot does]
+    #[arg(long, value_name = "PATH", requires = "edge", value_parser = parse_path_on_edge)]
+    pub edge_tls_cert: Option<PathBuf>,
+    /// The same for that certificate's key, unless it is in the same file
+    #[arg(long, value_name = "PATH", requires = "edge_tls_cert", value_parser = parse_path_on_edge)]
+    pub edge_tls_key: Option<PathBuf>,
     /// Also serve HLS, for televisions. Its players verify nothing and forward nothing
     #[arg(long)]
     pub hls: bool,
@@ -61,6 +67,13 @@ fn parse_budget(text: &str) -> Result<Rate, String> {
         return Ok(UNLIMITED);
     }
     parse_rate(text).map_err(|advice| format!("{advice}, or \"unlimited\""))
+}
+
+/// The file is on another machine, so all that can be checked is that nginx will read the path as it is meant.
+fn parse_path_on_edge(text: &str) -> Result<PathBuf, &'static str> {
+    let is_literal = !text.contains(|it: char| "${".contains(it) || it.is_control());
+    let path = Some(PathBuf::from(text)).filter(|it| it.is_absolute() && is_literal);
+    path.ok_or("write the whole path on the edge, such as /etc/ssl/edge.pem, with no $ or {")
 }
 
 /// Writes what a cache needs to know, if an edge is named.
@@ -93,6 +106,8 @@ pub fn prepare(
         hls: admission,
         serves_rewind: rewind.is_some(),
         authority: authority.clone(),
+        tls_cert: args.edge_tls_cert.clone(),
+        tls_key: args.edge_tls_key.clone().or(args.edge_tls_cert.clone()),
     });
     let mut objects = Objects::new(&secret);
     objects.has_second_edge = args.second_edge.is_some();
@@ -153,6 +168,9 @@ pub struct NginxFile {
     serves_rewind: bool,
     /// The file by which nginx knows the origin.
     authority: PathBuf,
+    /// The edge's own certificate and key, if they are not certbot's.
+    tls_cert: Option<PathBuf>,
+    tls_key: Option<PathBuf>,
 }
 
 impl NginxFile {
@@ -233,7 +251,13 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         false => (std::slice::from_ref(&link.origin), trusted.clone()),
     };
     let trackers = trackers.iter().map(|name| format!("server {name} max_conns=256;"));
+    let or_certbots = |path: &Option<PathBuf>, name: &str| match path {
+        Some(path) => format!("\"{}\"", quoted(path)),
+        None => format!("/etc/letsencrypt/live/{host}/{name}"),
+    };
     let values = [
+        ("tls_cert", or_certbots(&file.tls_cert, "fullchain.pem")),
+        ("tls_key", or_certbots(&file.tls_key, "privkey.pem")),
         ("trusted", quoted(trusted)),
         ("trusted_trackers", quoted(&trusted_trackers)),
         ("trackers", Vec::from_iter(trackers).join("\n    ")),
@@ -256,7 +280,6 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
         ("unless_trackers", if file.asks_trackers() { "" } else { "#" }.into()),
-        ("host", host.into()),
         ("origin", link.origin.clone()),
         ("standby", standby.clone()),
         ("port", port.to_string()),
