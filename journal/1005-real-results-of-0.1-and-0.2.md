@@ -2,7 +2,7 @@
 
 The raw reports are in `docs/results` at `b1cd8a3c`.
 
-These figures are of older code, and are kept for comparison. [This release's](../docs/results/real.md) are apart.
+These figures are of older code, and are kept for comparison. [This release's](5351-results-up-to-0.6.md#results-with-real-programs) are apart.
 Everything here had real processes, sockets, cryptography and clocks. Each section says whose links it ran on, and at which commit.
 
 ## After the last mends

@@ -2,7 +2,7 @@
 
 The raw reports are in `docs/results` at `b1cd8a3c`.
 
-Everything on this page is **simulated**. [Real programs and real browsers](../docs/results/real.md) have a page of their own, as do [the loader for hls.js](../docs/results/hls.md) and [releases 0.1 and 0.2](1004-simulated-results-of-0.1-and-0.2.md).
+Everything on this page is **simulated**. [Real programs and real browsers](5351-results-up-to-0.6.md#results-with-real-programs) have a page of their own, as do [the loader for hls.js](5351-results-up-to-0.6.md#beside-an-hls-service) and [releases 0.1 and 0.2](1004-simulated-results-of-0.1-and-0.2.md).
 The simulator runs the shipped protocol packet by packet, with 8 bytes standing in for each payload and checksums for cryptography. Packets are charged their full size.
 [Scenarios](../docs/contributor/scenarios.md#the-figures) defines the figures, and shares are rounded down. To repeat one, check out its commit and run:
 

@@ -1,7 +1,7 @@
 # 1280. Servers killed in a storm
 
 Two goals needed real sockets: losing the origin under 60,000 browsers, and losing a tracker at 8,000 joins a second.
-[The results](../docs/results/storms.md) have the commands and every run. This is what limits them. We took no profile.
+[The results](5351-results-up-to-0.6.md#storms-and-relays) have the commands and every run. This is what limits them. We took no profile.
 
 ## The origin
 

@@ -13,7 +13,7 @@ A rehearsal on one machine saved one of those. A machine's tunnel ends with its 
 
 ## The answer
 
-They do. [The results](../docs/results/storms.md) have the figures, of one valid run. We held the machines for under six minutes.
+They do. [The results](5351-results-up-to-0.6.md#storms-and-relays) have the figures, of one valid run. We held the machines for under six minutes.
 
 All but 66 joined in time, and 25,192 of the last second's arrivals did. No second shows either death. The generator was 9 ms late at most for 99% of its work, and no packet was late.
 Joins cost the servers 2.9 ms each, against 4.4 last time, when each machine had two smaller trackers. One tracker's machine was 40% idle. Its gateway had 22%, its role 9%, STUN 6%, and the tunnels and the kernel's receiving 22%.

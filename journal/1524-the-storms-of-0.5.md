@@ -1,6 +1,6 @@
 # 1524. The storms of 0.5, and what they miss
 
-[The results](../docs/results/storms.md) have every run. Release 0.4.0 speaks protocol 1, so the storm of `d51e4fe1` drove it. The relay was not measured again.
+[The results](5351-results-up-to-0.6.md#storms-and-relays) have every run. Release 0.4.0 speaks protocol 1, so the storm of `d51e4fe1` drove it. The relay was not measured again.
 
 ## 1,000 joins a second for each core
 

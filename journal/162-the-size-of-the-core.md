@@ -5,7 +5,7 @@ A review counted 57 mechanisms in release 0.1, many of them patches on each othe
 
 ## Mechanisms
 
-They are counted at the review's grain, which is a judgement. [The implementation notes](../docs/contributor/implementation-notes.md) list today's, one a row.
+They are counted at the review's grain, which is a judgement. [The implementation notes](../docs/contributor/architecture.md#where-each-decision-is-made) list today's, one a row.
 
 | | 0.1 | Now, for the same job | New | What happened |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # 1641. What real browsers still miss
 
-[The results](../docs/results/real.md#browsers-on-rtp) have three runs by turns with 0.4. We changed nothing after them.
+[The results](5351-results-up-to-0.6.md#browsers-on-rtp) have three runs by turns with 0.4. We changed nothing after them.
 
 | Goal | Measured | What was tried, and why it stays |
 |---|---|---|

@@ -41,4 +41,4 @@ With every server 100 ms away, no edge, and the origin as the parent. These are 
 | The picture | 2,369 | | |
 
 So we found none that the page alone could remove, beyond those of [entry 188](188-head-start.md). With an edge, all the steps from admission on are off the path, and the picture comes at 1.15 s.
-[The results](../docs/results/real.md#browsers-on-rtp) set that beside p2p-media-loader.
+[The results](5351-results-up-to-0.6.md#browsers-on-rtp) set that beside p2p-media-loader.

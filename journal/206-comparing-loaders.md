@@ -1,6 +1,6 @@
 # 206. Comparing loaders
 
-`make compare-hls` gives hls.js alone, p2p-media-loader and our loader the same service, browsers and links, by turns. [The results](../docs/results/hls.md) have the figures.
+`make compare-hls` gives hls.js alone, p2p-media-loader and our loader the same service, browsers and links, by turns. [The results](5351-results-up-to-0.6.md#beside-an-hls-service) have the figures.
 
 ## Choices made before the runs
 

@@ -11,6 +11,6 @@ and dated it from itself, which moved the newest parts by a segment's length. It
 | No hint | Skipped a part and stalled at 25 s, in both of two runs | Played, but took its delay for 35 s |
 | **With the hint** | Played for 70 s, 6 s behind | The same, with 90% from the swarm |
 
-p2p-media-loader, with five viewers for 50 s, no longer stalled either. So its column for parts in [the comparison](../docs/results/hls.md) measured our packager, and has to be run again.
+p2p-media-loader, with five viewers for 50 s, no longer stalled either. So its column for parts in [the comparison](5351-results-up-to-0.6.md#beside-an-hls-service) measured our packager, and has to be run again.
 
 The lesson is the risk that entry 207 named: a packager of our own is a model. We still have no other for parts.

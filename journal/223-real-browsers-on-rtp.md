@@ -1,6 +1,6 @@
 # 223. What a crowd of real browsers found in the new join
 
-The rig had not been run since browsers took to [RTP](185-rtp.md). We ran 18 browsers on four machines, and then 150 on 26 for 110 s, before the runs that [the results](../docs/results/real.md) give.
+The rig had not been run since browsers took to [RTP](185-rtp.md). We ran 18 browsers on four machines, and then 150 on 26 for 110 s, before the runs that [the results](5351-results-up-to-0.6.md#results-with-real-programs) give.
 None of the faults that they showed was in the core, and the simulator could have shown none.
 
 ## The player threw away what it had waited for

@@ -30,7 +30,7 @@ Our first test of this passed without the fix, because the CDN came back as soon
 
 ## With 150
 
-[The results](../docs/results/hls.md) have the table: 14.0% and 14.2%. Of the video that players took from the CDN:
+[The results](5351-results-up-to-0.6.md#beside-an-hls-service) have the table: 14.0% and 14.2%. Of the video that players took from the CDN:
 
 | MB | Within 30 s of arriving | Within 30 s of a freeze or a cut, or of its end | At any other time |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 No real crowd had shared addresses, because the rig could not play that. Now each viewer's router keeps to a block of its address's ports, and the tunnel routes by the block.
 One router for all who share an address would be truer, but would put them all on one machine, and so in one region.
 
-[The results](../docs/results/real.md) have the figures of 10,000 native viewers and 225 browsers. This entry has what lies behind two of them.
+[The results](5351-results-up-to-0.6.md#results-with-real-programs) have the figures of 10,000 native viewers and 225 browsers. This entry has what lies behind two of them.
 
 ## A crowded prefix waits for the time
 

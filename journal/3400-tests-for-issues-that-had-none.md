@@ -42,4 +42,4 @@ In the last, **the viewer with no peers was then queued, and still was 30 s afte
 
 ## Figures of speed
 
-Issues 1081, 1341, 1402 and 1524 are now in [the limits](../docs/limits.md#speed), and were not measured again. That a standby takes viewers for newcomers is more than speed, and has gone from 1081 to 2501.
+Issues 1081, 1341, 1402 and 1524 are now in [the limits](../docs/limits.md), and were not measured again. That a standby takes viewers for newcomers is more than speed, and has gone from 1081 to 2501.

@@ -31,7 +31,7 @@ Then the origin was killed. Neither stalled. The device's DRM was a stand-in, an
 
 ## Sixteen viewers: a miss
 
-[The runs](../docs/results/hls.md#exoplayer-through-the-proxy) saved 44% at a cap of 8 Mbit/s and 8% at 4, against a goal of 70%. The first saved 3%.
+[The runs](5351-results-up-to-0.6.md#exoplayer-through-the-proxy) saved 44% at a cap of 8 Mbit/s and 8% at 4, against a goal of 70%. The first saved 3%.
 
 - **The loader left just as it was let in.** Its trial of 30 s ran while it queued, and a first agreeing segment takes about ten more. The trial now begins with the first byte. That is worth perhaps five points, from one run of each.
 - **The swarm admitted few, with or without the proxy.** As a control, 16 plain `watch` took an encoder's video on the same lines, with no churn. After 45 s at 4 Mbit/s, release 0.6.0 had let in 6 and this code 1. At 8 Mbit/s this code had let in all 16. Each was run once, side by side. Browsers once saved 74% at 4 Mbit/s, on a machine with a quarter of the load.

@@ -1,6 +1,6 @@
 # 933. The origin's memory over eight hours
 
-**How it showed.** In [a broadcast of two hours](../docs/results/real.md#a-long-broadcast) the origin's memory rose by 8 MB an hour, and was not seen to stop.
+**How it showed.** In [a broadcast of two hours](5351-results-up-to-0.6.md#a-long-broadcast) the origin's memory rose by 8 MB an hour, and was not seen to stop.
 
 **What grows.** We read what the origin keeps for each generation, second and viewer, and found no leak.
 
@@ -17,7 +17,7 @@
 
 **The run.** `faketime` cannot reach the origin's clock, which is not read through the C library. So a trial build multiplied `clock::now` and `clock::wall` by 12, divided `clock::until` by 12,
 and looked at its input every millisecond. The viewers had the same build, and ffmpeg sent with `-readrate 12`. A preloaded library logged `mallinfo2`.
-In 41 minutes that made 8 hours 12 minutes, 93,667 generations and about 980 visits. [The results](../docs/results/real.md#a-long-broadcast) have the figures.
+In 41 minutes that made 8 hours 12 minutes, 93,667 generations and about 980 visits. [The results](5351-results-up-to-0.6.md#a-long-broadcast) have the figures.
 
 **What it showed.** The heap in use rose by 9 MB an hour for three hours, which is 2.5 kB for each reading. For the next five it stayed at 32.4 MB.
 

@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options with their numbers, and our wrong guesses. Entries stay as they were written, so
 their figures are of their day, and a later entry may replace an earlier one's design. Those up to 62 are from release 0.1, and use
-[older words](68-names.md#old-words-to-new). [The implementation notes](../docs/contributor/implementation-notes.md) say what is in use now.
+[older words](68-names.md#old-words-to-new). [The implementation notes](../docs/contributor/architecture.md#where-each-decision-is-made) say what is in use now.
 
 ## The codec, connections and the wire
 
@@ -1231,5 +1231,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [4852. One loader for pages and apps](4852-one-loader-for-pages-and-apps.md)
 - [4853. Functions in order of likeness](4853-functions-in-order-of-likeness.md)
 - [4900. The shipped servers on many machines](4900-the-shipped-servers-on-many-machines.md)
+- [5351. Results up to 0.6](5351-results-up-to-0.6.md)
 
 <!-- End of the list. -->
