@@ -349,5 +349,6 @@ fn the_edges_file_needs_no_editing_for_a_certificate_that_is_not_certbots() {
     let _nginx = nginx(&edge, &site, "edge");
     let mut openssl = Command::new("openssl");
     let verified = ["s_client", "-verify_return_error", "-CAfile", &chain, "-unix", &socket];
-    Process::spawn(openssl.args(verified).stdin(std::process::Stdio::null())).succeeds();
+    let said = openssl.args(verified).output().unwrap();
+    assert!(said.status.success(), "{}", String::from_utf8_lossy(&said.stderr));
 }
