@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use swarmcast_proto::Preparer;
 use swarmcast_proto::connection::Transmit;
+use swarmcast_proto::wire::StandingCard;
 
 /// Carries datagrams. [`Udp`](crate::Udp) is the real thing; the lab wraps it in emulated links.
 pub trait Socket {
@@ -33,6 +34,11 @@ pub trait Socket {
 
     /// Has its other threads, if it has any, show this what they receive.
     fn set_preparer(&mut self, _preparer: Option<Preparer>) {}
+
+    /// What lets browsers connect to it with no signals, if they can.
+    fn standing_card(&self) -> Option<StandingCard> {
+        None
+    }
 
     /// The next batch may connect to a tab that was named `by` this peer, who can pass an offer on to it.
     fn introduce(&mut self, _tab: SocketAddr, _by: SocketAddr) {}

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use crate::diagnostics::Diagnostic;
-use crate::wire::Versions;
+use crate::wire::{StandingCard, Versions};
 use crate::{Instant, PeerAddress, PeerKey, Profile, TimeDelta};
 
 /// Names one connection of a node. Ids are small, so they can index a table, and are reused once closed.
@@ -96,6 +96,9 @@ pub trait Role {
 
     /// A tab's socket to `tracker` has opened. What was sent there before it did has been dropped.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
+
+    /// The driver takes browsers' connections to cards that follow from this one.
+    fn set_standing_card(&mut self, _card: StandingCard) {}
 
     /// A driver with several threads may show this each datagram first.
     fn preparer(&self) -> Option<Preparer> {

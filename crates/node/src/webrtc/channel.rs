@@ -11,6 +11,7 @@ use rcgen::{CertificateParams, DnType, KeyPair};
 use ring::digest::{SHA256, digest};
 use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Candidate, Description, Fallback, Route};
+use swarmcast_proto::wire::StandingCard;
 
 use super::first_byte::RTP;
 use super::sctp::{Association, Phase};
@@ -57,7 +58,7 @@ pub(super) type SendFn = fn(&mut SendQueue, Instant, SocketAddr, &[u8]);
 pub(super) struct Identity {
     config: Arc<Config>,
     certificate: DtlsCertificate,
-    fingerprint: [u8; 32],
+    pub standing: StandingCard,
     pub candidates: Vec<Candidate>,
     pub ufrag_prefix: String,
 }
@@ -69,10 +70,11 @@ impl Identity {
             .as_ref()
             .try_into()
             .expect("SHA-256 has 32 bytes");
+        let secret = *fresh_seed()?.first_chunk().expect("a seed has 32 bytes");
         Ok(Self {
             config: CONFIG.clone(),
             certificate,
-            fingerprint,
+            standing: StandingCard { fingerprint, secret },
             candidates: Vec::new(),
             ufrag_prefix: String::new(),
         })
@@ -141,7 +143,7 @@ impl Channel {
         let ours = Description {
             ufrag: identity.ufrag_prefix.clone() + &hex::encode(&seed[..4]),
             password: hex::encode(&seed[4..16]),
-            fingerprint: identity.fingerprint,
+            fingerprint: identity.standing.fingerprint,
             candidates: identity.candidates.clone(),
         };
         let [tag, ssrc] =

@@ -5,7 +5,10 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use swarmcast_proto::connection::is_message;
-use swarmcast_proto::webrtc::{CHANNEL_UNUSED_TIME, Description, Signalling};
+use swarmcast_proto::webrtc::{
+    CHANNEL_UNUSED_TIME, Description, Signalling, tab_address_ending_in,
+};
+use swarmcast_proto::wire::StandingCard;
 use swarmcast_proto::{Instant, IpPrefix};
 
 use super::channel::{Channel, Identity};
@@ -16,8 +19,17 @@ use super::unused::UnusedChannels;
 use crate::clock;
 use crate::egress::ProcessorBudget;
 
+/// A tab's use of our standing card.
+#[derive(Clone, Copy)]
+pub(super) struct Call {
+    pub tab: SocketAddr,
+    /// The number of the tab's own.
+    pub card: u16,
+}
+
 pub(super) struct Channels {
     pub identity: Identity,
+    pub are_allowed: bool,
     /// By the tab's stand-in address.
     all: BTreeMap<SocketAddr, Box<Channel>>,
     by_ufrag: HashMap<String, SocketAddr>,
@@ -46,7 +58,8 @@ impl Channels {
         let (all, by_ufrag, by_path) = Default::default();
         let unused = UnusedChannels::new(max_channels);
         let handshakes = ProcessorBudget::new(clock::now());
-        Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path, unused, handshakes })
+        let (identity, are_allowed) = (Identity::new()?, max_channels > 0);
+        Ok(Self { identity, are_allowed, all, by_ufrag, by_path, unused, handshakes })
     }
 
     pub fn len(&self) -> usize {
@@ -75,8 +88,26 @@ impl Channels {
         channel.send(now, datagram, queue);
     }
 
-    pub fn add(&mut self, tab: SocketAddr, signalling: &mut Signalling) -> io::Result<Description> {
-        let channel = Channel::new(&self.identity)?;
+    /// The call that a `check` with this `ufrag` begins, if a tracker has dealt our card to its sender.
+    pub fn new_call(&self, ufrag: &str, check: &Binding) -> Option<Call> {
+        let (rest, card) =
+            StandingCard::caller(ufrag).filter(|_| !self.by_ufrag.contains_key(ufrag))?;
+        let tab = tab_address_ending_in(rest);
+        let ours = self.identity.standing.for_tab(tab, card);
+        (ours.ufrag == ufrag && check.is_signed_with(&ours.password)).then_some(Call { tab, card })
+    }
+
+    /// A channel to `tab`. If that is calling our standing card, it is with this `card` of its own.
+    pub fn add(
+        &mut self,
+        tab: SocketAddr,
+        card: Option<u16>,
+        signalling: &mut Signalling,
+    ) -> io::Result<Description> {
+        let mut channel = Channel::new(&self.identity)?;
+        if let Some(card) = card {
+            channel.ours = self.identity.standing.for_tab(tab, card);
+        }
         let ours = channel.ours.clone();
         self.by_ufrag.insert(ours.ufrag.clone(), tab);
         self.all.insert(tab, channel.into());

@@ -33,10 +33,10 @@ use swarmcast_proto::webrtc::{
     Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates, is_signal,
     is_tab, may_go_by_http,
 };
-use swarmcast_proto::wire::TrackerMessage;
-use swarmcast_proto::{Instant, Preparer, Rate, TimeDelta};
+use swarmcast_proto::wire::{StandingCard, TrackerMessage};
+use swarmcast_proto::{Instant, IpPrefix, Preparer, Rate, TimeDelta};
 
-use self::channels::Channels;
+use self::channels::{Call, Channels};
 use self::first_byte::{DTLS, OURS, RTP, STUN};
 use self::offer_cookies::{OfferCookies, Verdict};
 use self::recent_peers::RecentPeers;
@@ -57,10 +57,13 @@ const TICK_PER_CHANNEL: TimeDelta = TimeDelta::micros(100);
 /// ...up to half of a handshake's first timeout.
 const LONGEST_TICK: TimeDelta = TimeDelta::millis(100);
 
-/// The WebSockets by which tabs reach a server, apart from their data channels.
+/// The requests and WebSockets by which tabs reach a server, apart from their data channels.
 pub trait TabSockets: Send {
     /// A batch of what tabs have sent, small enough that UDP need not wait long for its turn.
     fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)>;
+
+    /// All that the node had to say to that batch has been [sent](Self::send).
+    fn on_turn_ended(&self) {}
 
     /// How soon that must be called again, if they will not wake the driver for it.
     fn longest_wait(&self) -> Duration {
@@ -80,8 +83,9 @@ pub trait TabSockets: Send {
         action: &dyn Fn(&mut SignalQuota) -> bool,
     ) -> Option<bool>;
 
-    /// Queues a datagram for a tab, if there is room. Returns whether the tab has a socket.
-    fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool;
+    /// Queues a datagram for a tab, if there is room. Returns whether the tab can be reached so. One
+    /// that `has_channel` can only while it is waiting.
+    fn send(&self, tab: SocketAddr, datagram: &[u8], has_channel: bool) -> bool;
 }
 
 /// A socket, with data channels on the same port and, for a tracker, a gateway beside it.
@@ -108,6 +112,10 @@ pub struct WebRtc<S = Udp> {
     /// Those of them that have really been sent.
     sent: u64,
     next_tick: Instant,
+}
+
+fn is_introduction(datagram: &[u8]) -> bool {
+    unconnected_payload(datagram).and_then(TrackerMessage::introduced_peer).is_some()
 }
 
 impl WebRtc {
@@ -206,7 +214,10 @@ impl<S: Socket> WebRtc<S> {
 
     fn on_stun(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(request) = Binding::parse(datagram) else { return };
-        if request.ufrag().is_some() {
+        if let Some(ufrag) = request.ufrag() {
+            if let Some(call) = self.channels.new_call(ufrag, &request) {
+                self.take_call(now, call, call.tab);
+            }
             self.channels.on_check(now, from, (&request, datagram.len()), &mut self.queue);
             if self.channels.has_path(from) {
                 self.socket.claim_path(from);
@@ -216,6 +227,32 @@ impl<S: Socket> WebRtc<S> {
         {
             self.socket.send([Transmit::new(from, &reply)].into_iter());
         }
+    }
+
+    /// A tracker has told us to open our NAT to a tab that it has dealt our card to.
+    fn on_introduction(
+        &mut self,
+        now: Instant,
+        tracker: SocketAddr,
+        datagram: &[u8],
+    ) -> Option<()> {
+        let message = TrackerMessage::parse(unconnected_payload(datagram)?)?;
+        let TrackerMessage::Introduction(it) = message else { return None };
+        let proof = self.channels.identity.standing.proof(it.peer, it.card);
+        let is_true = is_tab(it.peer) && it.proof == proof;
+        (is_true && self.take_call(now, Call { tab: it.peer, card: it.card }, tracker))
+            .then(|| Channels::punch(now, &it.theirs, &mut self.queue))
+    }
+
+    /// Makes the channel for a `call` to our standing card, if it is new and there is room.
+    fn take_call(&mut self, now: Instant, call: Call, via: SocketAddr) -> bool {
+        let is_taken = self.signalling.on_introduction(now, call.tab, via, call.card.into());
+        // Any channel that it replaces must go first.
+        self.take_steps(now, None);
+        if is_taken && self.channels.add(call.tab, Some(call.card), &mut self.signalling).is_err() {
+            self.signalling.hang_up(call.tab);
+        }
+        is_taken
     }
 
     /// The signal to act on in a `datagram` that has come by UDP, if there is one.
@@ -246,6 +283,18 @@ impl<S: Socket> WebRtc<S> {
         Some(hide_private_candidates(signal, [from?, to?]))
     }
 
+    /// Sends a tracker's `introduction` of the first of these `ends` to the second. A tab that has
+    /// gone would leave the other to take its silence for a fault of its own NAT.
+    fn send_introduction(&mut self, now: Instant, ends: [SocketAddr; 2], introduction: &[u8]) {
+        let [peer, to] = ends;
+        if IpPrefix::of(peer) == IpPrefix::of(to) {
+            let vetted = self.vet_relayed(ends, introduction.to_vec());
+            vetted.into_iter().for_each(|it| _ = self.route(now, to, &it));
+        } else if !is_tab(peer) || self.locate(peer).is_some() {
+            self.route(now, to, introduction);
+        }
+    }
+
     /// Where a `tab` really is, if we are a tracker.
     fn locate(&self, tab: SocketAddr) -> Option<IpAddr> {
         self.gateway.as_ref()?.0.caller(tab).or_else(|| Some(self.channels.path(tab)?.ip()))
@@ -261,7 +310,7 @@ impl<S: Socket> WebRtc<S> {
         }
         let is_open = self.signalling.takes_channel(now, to, datagram, None);
         let sockets = self.gateway.as_ref().filter(|_| may_go_by_http(datagram));
-        if sockets.is_some_and(|(sockets, _)| sockets.send(to, datagram)) {
+        if sockets.is_some_and(|(sockets, _)| sockets.send(to, datagram, is_open)) {
             return false;
         }
         if is_open {
@@ -301,14 +350,16 @@ impl<S: Socket> WebRtc<S> {
     fn take_steps(&mut self, now: Instant, stranger: Option<SocketAddr>) {
         while let Some(step) = self.signalling.poll() {
             match step {
-                Step::Connect(tab, offer) => match self.channels.add(tab, &mut self.signalling) {
-                    Ok(mut ours) => {
-                        self.add_private_candidate(tab, &mut ours);
-                        offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.queue));
-                        self.signalling.on_described(now, tab, ours);
+                Step::Connect(tab, offer) => {
+                    match self.channels.add(tab, None, &mut self.signalling) {
+                        Ok(mut ours) => {
+                            self.add_private_candidate(tab, &mut ours);
+                            offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.queue));
+                            self.signalling.on_described(now, tab, ours);
+                        }
+                        Err(_) => self.signalling.hang_up(tab),
                     }
-                    Err(_) => self.signalling.hang_up(tab),
-                },
+                }
                 Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.queue),
                 Step::AddSpare | Step::DropSpare => unreachable!("only a tab gathers"),
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
@@ -355,7 +406,9 @@ impl<S: Socket> Socket for WebRtc<S> {
             let datagram = StreamTag::strip(datagram);
             match datagram.first() {
                 _ if is_tab(from) || datagram.len() > MAX_DATAGRAM_BYTES => {}
-                Some(first) if OURS.contains(first) => deliver(from, datagram),
+                Some(first) if OURS.contains(first) && !is_introduction(datagram) => {
+                    deliver(from, datagram)
+                }
                 _ => foreign.push((from, datagram.to_vec())),
             }
         })?;
@@ -368,6 +421,7 @@ impl<S: Socket> Socket for WebRtc<S> {
                     let parts = (&mut self.signalling, &mut self.queue);
                     self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
                 }
+                _ if is_introduction(&datagram) => _ = self.on_introduction(now, from, &datagram),
                 _ if is_signal(&datagram) && self.recent_peers.contains(from) => {
                     arrivals.extend(self.on_udp_signal(now, from, &datagram).map(|it| (from, it)));
                 }
@@ -412,6 +466,10 @@ impl<S: Socket> Socket for WebRtc<S> {
             }
             self.counted += transmit.ip_len() as u64;
             let Transmit { to, datagram, .. } = transmit;
+            if let Some(peer) = payload.and_then(TrackerMessage::introduced_peer) {
+                self.send_introduction(now, [peer, to], datagram);
+                continue;
+            }
             // Signalling has nothing new to say of the rest of a run.
             if is_message(datagram) && run.replace(to) == Some(to) && is_run_by_channel {
                 self.channels.send(now, to, datagram, &mut self.queue);
@@ -434,12 +492,19 @@ impl<S: Socket> Socket for WebRtc<S> {
         }
         self.take_steps(now, None);
         self.queue.flush(now, &mut self.socket);
+        self.gateway.iter().for_each(|(sockets, _)| sockets.on_turn_ended());
     }
 
     fn set_preparer(&mut self, preparer: Option<Preparer>) {
         if let Some((sockets, _)) = &self.gateway {
             sockets.set_preparer(preparer);
         }
+    }
+
+    fn standing_card(&self) -> Option<StandingCard> {
+        // Checks for a port that streams share must bear the stream's tag.
+        (self.channels.are_allowed && self.usage.is_none())
+            .then_some(self.channels.identity.standing)
     }
 
     fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {

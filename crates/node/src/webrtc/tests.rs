@@ -9,7 +9,9 @@ use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageEncoder, TransactionId};
 use swarmcast_proto::connection::unconnected_datagram;
 use swarmcast_proto::webrtc::{Description, tab_address};
-use swarmcast_proto::wire::{AdmissionDecision, PeerResponse, TrackerMessage, Versions};
+use swarmcast_proto::wire::{
+    AdmissionDecision, Introduction, PeerResponse, TrackerMessage, Versions,
+};
 use swarmcast_proto::{PeerAddress, PeerKey};
 
 use super::*;
@@ -127,6 +129,34 @@ fn an_offer_has_a_node_punch_public_addresses_only() {
     assert!(reaches(&sent, HOME) && sent.iter().all(|(to, _)| *to != private));
 }
 
+#[test]
+fn a_check_for_a_card_that_follows_from_ours_is_answered_with_no_signal_and_no_other_is() {
+    let mut node = node_that_has_written_to(&[]);
+    let standing = node.standing_card().unwrap();
+    let (ours, others) = (standing.for_tab(tab(), 7), standing.for_tab(tab(), 8));
+    let invented = StandingCard { secret: [1; 16], ..standing }.for_tab(tab(), 7);
+    for password in [&others.password, &invented.password] {
+        assert_eq!(provoke(&mut node, HOME, &check(&ours.ufrag, password)), []);
+        assert!(!node.has_channels());
+    }
+    assert!(reaches(&provoke(&mut node, HOME, &check(&ours.ufrag, &ours.password)), HOME));
+    assert!(reaches(&provoke(&mut node, HOME, &client_hello()), HOME));
+}
+
+#[test]
+fn only_an_introduction_from_one_who_knows_our_card_has_us_punch_and_only_once() {
+    let mut node = node_that_has_written_to(&[TRACKER]);
+    let standing = node.standing_card().unwrap();
+    let mut punches = |proof| {
+        let candidates = vec![host(HOME).into()];
+        let theirs = Description { candidates, ..standing.for_tab(tab(), 0) };
+        let it = Introduction { is_parent: false, card: 7, peer: tab(), theirs, proof };
+        let datagram = unconnected_datagram(&TrackerMessage::Introduction(it.into()).write());
+        reaches(&provoke(&mut node, TRACKER, &datagram), HOME)
+    };
+    assert_eq!([8, 7, 7].map(|card| punches(standing.proof(tab(), card))), [false, true, false]);
+}
+
 /// An app with a private address, which is in touch with the host `via`.
 fn app_on_a_lan(via: u8) -> WebRtc<FakeSocket> {
     let mut node = node_that_has_written_to(&[via]);
@@ -200,9 +230,29 @@ impl TabSockets for FakeTab {
         self.caller(tab).map(|_| action(&mut self.quota.lock()))
     }
 
-    fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool {
+    fn send(&self, tab: SocketAddr, datagram: &[u8], _: bool) -> bool {
         self.caller(tab).inspect(|_| self.received.lock().push(datagram.into())).is_some()
     }
+}
+
+#[test]
+fn an_introduction_has_a_private_address_only_within_a_home_and_never_names_a_tab_that_has_gone() {
+    let (tab, mut tracker) = FakeTab::with_tracker(host(HOME).ip());
+    let mut candidates_told = |peer| {
+        let candidates = vec![host(HOME).into(), SocketAddr::from(([192, 168, 1, 7], 7000)).into()];
+        let card = StandingCard { fingerprint: [0; 32], secret: [0; 16] }.for_tab(peer, 0);
+        let theirs = Description { candidates, ..card };
+        let it = Introduction { is_parent: true, card: 0, peer, theirs, proof: 0 };
+        let datagram = unconnected_datagram(&TrackerMessage::Introduction(it.into()).write());
+        tracker.send([Transmit::new(tab.address(), &datagram)].into_iter());
+        match TrackerMessage::parse(&tab.received.lock().pop()?[1..]) {
+            Some(TrackerMessage::Introduction(it)) => Some(it.theirs.candidates.len()),
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(candidates_told(host(HOME)), Some(2));
+    assert_eq!(candidates_told(([64, 0, HOME, 2], 7000).into()), Some(1));
+    assert_eq!(candidates_told(tab_address(&[9; 16], host(VICTIM).ip())), None);
 }
 
 #[test]

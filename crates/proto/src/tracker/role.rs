@@ -11,11 +11,12 @@ use super::request::Request;
 use super::{ChildNews, Tracker};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
+use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, CredentialProof, Headcount, PeerResponse, ProvenAddress, RequestHeader,
     TrackerMessage, Versions,
 };
-use crate::{ConnectionId, Instant, LinkProfile, MAX_RENDITIONS, Net, Role, TimeDelta, inbound};
+use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, TimeDelta, inbound};
 
 /// When a viewer that cannot leave a rendition that has gone is to ask again.
 const GONE_RETRY: TimeDelta = TimeDelta::secs(2);
@@ -58,6 +59,9 @@ impl Tracker {
             TrackerMessage::WithCredential(shown, inner) => (Some(shown), *inner),
             TrackerMessage::TicketUses(nonce, sealed) => {
                 return self.authorizer.on_ticket_uses(now, from, (nonce, &sealed.0), net);
+            }
+            TrackerMessage::Deck(deck) if is_tab(from) => {
+                return self.dealer.on_deck(now, from, *deck);
             }
             bare => (None, bare),
         };
@@ -297,6 +301,12 @@ impl Tracker {
             TrackerMessage::Announce(_, announcement) => {
                 let handler = &mut self.handlers[usize::from(rendition)];
                 let answer = handler.on_announce(request, announcement, &mut self.panel);
+                let table = if request.is_relay() { &handler.relays.table } else { &handler.table };
+                let has_cards = request.header.card.is_some() || is_tab(request.from);
+                if has_cards && table.is_on_offer(request.from) {
+                    let viewer = (request.from, request.header.card);
+                    self.dealer.on_offer(now, viewer, answer.retry_after);
+                }
                 let answer = handler.space_out(request, answer);
                 let headcount = self.exchange_headcount(request, announcement.headcount);
                 return Some(PeerResponse { headcount, ..answer });
@@ -309,17 +319,7 @@ impl Tracker {
             self.panel.remove(request.from);
         }
         let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
-        let (mut punch_bytes, mut signalling_bytes) = (0, 0);
-        for (parent, route) in parents {
-            signalling_bytes +=
-                LinkProfile::between(&[request.from, parent.contact.address]).signalling_bytes;
-            if route.needs_punch {
-                let (token, viewers) = (parent.token, vec![route.child]);
-                let punch = TrackerMessage::PunchRequest { token, viewers };
-                punch_bytes += self.send_unconnected(parent.contact.address, &punch, net);
-            }
-        }
-        self.shedder.attribute(request.from, request.priority, punch_bytes, signalling_bytes);
+        let answer = self.introduce(request, answer, parents, net);
         Some(self.handler(now, rendition).space_out(request, answer))
     }
 
@@ -391,6 +391,7 @@ impl Role for Tracker {
         self.shedder.tick();
         self.authorizer.tick(now);
         self.panel.tick(now);
+        self.dealer.tick(now);
         let load = self.shedder.load();
         for handler in &mut self.handlers {
             handler.tick(now, load);

@@ -197,6 +197,10 @@ impl Role for Viewer {
         self.host.on_punch(peer);
     }
 
+    fn set_standing_card(&mut self, card: crate::wire::StandingCard) {
+        self.host.trackers.card = Some(card);
+    }
+
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
         if !self.host.trackers.uses_tcp() {
             self.on_udp_blocked(now, tracker);

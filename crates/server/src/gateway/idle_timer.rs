@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use hyper::rt::{Sleep, Timer};
@@ -15,13 +15,18 @@ const EDGE_EXTRA_TIME: Duration = Duration::from_secs(920);
 /// The timer of one connection. hyper's timeout is fixed before the caller is known, so this lengthens it.
 #[derive(Clone, Default)]
 pub(super) struct IdleTimer {
-    is_edge: Arc<AtomicBool>,
+    extra_ms: Arc<AtomicU64>,
 }
 
 impl IdleTimer {
     /// Says whether the latest request has shown the edge's key.
     pub fn set_edge(&self, is_edge: bool) {
-        self.is_edge.store(is_edge, Ordering::Relaxed);
+        self.extend(if is_edge { EDGE_EXTRA_TIME } else { Duration::ZERO });
+    }
+
+    /// The next request may come this much later than usual.
+    pub fn extend(&self, extra: Duration) {
+        self.extra_ms.store(extra.as_millis() as u64, Ordering::Relaxed);
     }
 }
 
@@ -31,7 +36,7 @@ impl Timer for IdleTimer {
     }
 
     fn sleep_until(&self, deadline: Instant) -> Pin<Box<dyn Sleep>> {
-        let is_edge = self.is_edge.load(Ordering::Relaxed);
-        TokioTimer::new().sleep_until(if is_edge { deadline + EDGE_EXTRA_TIME } else { deadline })
+        let extra = Duration::from_millis(self.extra_ms.load(Ordering::Relaxed));
+        TokioTimer::new().sleep_until(deadline + extra)
     }
 }

@@ -1,10 +1,9 @@
-//! The datagrams from WebSockets that wait for the driver's thread. See journal 1083.
+//! The datagrams from browsers that wait for the driver's thread. See journal 1083.
 //!
 //! That thread also sends the video, so it takes only a few in each turn. Viewers who are watching
 //! have a queue apart from newcomers', so that a renewal waits for no crowd.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use swarmcast_proto::{Instant, TimeDelta};
@@ -22,44 +21,47 @@ pub(super) enum Sender {
     Joining,
 }
 
-struct Waiting {
+struct Waiting<T> {
     since: Instant,
-    tab: SocketAddr,
+    tab: T,
     datagram: Vec<u8>,
 }
 
-#[derive(Default)]
-pub(super) struct Inbox {
+/// `T` says whom a datagram is from.
+pub(super) struct Inbox<T> {
     /// By [`Sender`].
-    queues: [VecDeque<Waiting>; 2],
+    queues: [VecDeque<Waiting<T>>; 2],
     /// The driver will look again soon by itself.
     is_polled: bool,
     /// A busy thread has pushed since the last batch.
     pub is_busy: bool,
 }
 
-impl Inbox {
+impl<T> Default for Inbox<T> {
+    fn default() -> Self {
+        Self { queues: Default::default(), is_polled: false, is_busy: false }
+    }
+}
+
+impl<T> Inbox<T> {
     fn is_empty(&self) -> bool {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    /// Returns whether the driver must be woken.
-    pub fn push(
-        &mut self,
-        now: Instant,
-        sender: Sender,
-        tab: SocketAddr,
-        datagram: Vec<u8>,
-    ) -> bool {
-        let must_wake = self.is_empty() && !self.is_polled;
-        let queue = &mut self.queues[sender as usize];
-        if queue.len() < MAX_QUEUED {
-            queue.push_back(Waiting { since: now, tab, datagram });
-        }
-        must_wake
+    /// Whether the driver must be woken for the next datagram.
+    pub fn must_wake(&self) -> bool {
+        self.is_empty() && !self.is_polled
     }
 
-    pub fn take_batch(&mut self) -> Vec<(SocketAddr, Vec<u8>)> {
+    /// Returns whether there was room.
+    pub fn push(&mut self, now: Instant, sender: Sender, tab: T, datagram: Vec<u8>) -> bool {
+        let queue = &mut self.queues[sender as usize];
+        let has_room = queue.len() < MAX_QUEUED;
+        queue.extend(has_room.then_some(Waiting { since: now, tab, datagram }));
+        has_room
+    }
+
+    pub fn take_batch(&mut self) -> Vec<(T, Vec<u8>)> {
         let heads = self.queues.iter_mut().flat_map(|it| it.drain(..it.len().min(BATCH)));
         let batch = Vec::from_iter(heads.map(|it| (it.tab, it.datagram)));
         self.is_polled = std::mem::take(&mut self.is_busy);
@@ -86,6 +88,8 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use super::*;
 
     const NOW: Instant = Instant::ZERO;
@@ -109,7 +113,10 @@ mod tests {
         let mut inbox = Inbox::default();
         for count in [1, 5, 1, 0, 200, 1, 0, 0, 0, 1] {
             let wait = inbox.longest_wait();
-            let wakes = (0..count).filter(|_| inbox.push(NOW, Sender::Joining, tab(1), vec![]));
+            let wakes = (0..count).filter(|_| {
+                let must_wake = inbox.must_wake();
+                inbox.push(NOW, Sender::Joining, tab(1), vec![]) && must_wake
+            });
             assert_eq!(wakes.count(), usize::from(count > 0 && wait > POLL_INTERVAL));
             inbox.is_busy = count > 1;
             inbox.take_batch();

@@ -1,147 +1,210 @@
-//! How any thread gives a datagram to the one that serves a browser's socket.
+//! How any thread gives a datagram to the one that serves a browser's request.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::task::{Poll, Waker, ready};
 
 use parking_lot::{Mutex, MutexGuard};
-use swarmcast_node::SignalQuota;
+use swarmcast_node::{SignalQuota, clock};
+use swarmcast_proto::webrtc::{Mailbox, Reply};
+use swarmcast_proto::{Instant, TimeDelta};
 
-use super::batching::Urgency;
+use super::inbox::Sender;
 
-/// Datagrams that wait for one tab. More are dropped, as a full socket would.
-const MAX_WAITING: usize = 64;
 /// The table is in so many parts that two threads seldom want the same.
 const STRIPES: usize = 256;
+/// Beyond this many, the oldest mailbox that has no reader goes early.
+const MAX_LINGERING: usize = 1 << 16;
+/// A tab earns a place among those who are watching for one datagram in each such time, and may
+/// save up a few. That covers renewals and reports, but neither a join nor a flood.
+const ROUTINE_INTERVAL: TimeDelta = TimeDelta::millis(250);
+const ROUTINE_BURST: i64 = 8;
 
-/// One socket's.
-pub(super) struct Mailbox {
-    /// The tab's real address.
+/// What a gateway keeps of one tab. It leaves the table when nobody holds it any more.
+pub(super) struct Tab {
+    /// Its stand-in address, and its real one.
+    pub address: SocketAddr,
     pub caller: IpAddr,
     pub quota: Mutex<SignalQuota>,
-    contents: Mutex<Contents>,
+    state: Mutex<State>,
+    table: Arc<Stripes>,
 }
 
-#[derive(Default)]
-struct Contents {
-    datagrams: Vec<Vec<u8>>,
-    urgency: Option<Urgency>,
-    reader: Option<Waker>,
-    is_replaced: bool,
+struct State {
+    mailbox: Mailbox,
+    /// Only the latest reader is given anything.
+    reader: u64,
+    is_read: bool,
+    waker: Option<Waker>,
+    routine_until: Instant,
+    has_shown_ticket: bool,
 }
 
-impl Mailbox {
-    /// The reader is woken only if that makes its next write more urgent.
-    pub fn post(&self, datagram: Vec<u8>, urgency: Urgency) {
-        let mut contents = self.contents.lock();
-        if contents.datagrams.len() < MAX_WAITING {
-            contents.datagrams.push(datagram);
+/// One request's turn at a tab's mailbox.
+pub(super) struct Reader<'a> {
+    tab: &'a Tab,
+    number: u64,
+}
+
+impl Tab {
+    /// The reader is woken only if the `change` makes its reply due sooner.
+    fn update(&self, change: impl FnOnce(&mut Mailbox)) {
+        let mut state = self.state.lock();
+        let before = state.mailbox.due();
+        change(&mut state.mailbox);
+        let waker = (state.mailbox.due() < before).then(|| state.waker.take()).flatten();
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+
+    pub fn push(&self, datagram: &[u8]) {
+        self.update(|it| it.push(clock::now(), datagram));
+    }
+
+    /// See [`Mailbox::on_handled`].
+    pub fn on_handled(&self) {
+        self.update(Mailbox::on_handled);
+    }
+
+    /// The queue that so many datagrams of its own are to wait in.
+    pub fn as_sender(&self, now: Instant, count: usize) -> Sender {
+        let mut state = self.state.lock();
+        let until = state.routine_until.max(now) + ROUTINE_INTERVAL * count as i64;
+        if until > now + ROUTINE_INTERVAL * ROUTINE_BURST {
+            return Sender::Joining;
         }
-        let is_filling = contents.datagrams.len() >= MAX_WAITING / 2;
-        let urgency = Some(if is_filling { Urgency::Immediate } else { urgency });
-        if urgency > contents.urgency {
-            contents.urgency = urgency;
-            wake(contents);
+        state.routine_until = until;
+        Sender::Watching
+    }
+
+    /// Runs `open_ticket` until it has found one. That costs less than a TLS handshake, and the role rations the rest.
+    pub fn prepare_once(&self, open_ticket: impl FnOnce() -> bool) {
+        if !self.state.lock().has_shown_ticket && open_ticket() {
+            self.state.lock().has_shown_ticket = true;
         }
     }
 
-    /// That of the most urgent datagram that waits, or `None` if a newer socket of the same tab has
-    /// taken this one's place. Even if it is ready, the caller is woken when that changes.
-    pub fn poll_urgency(&self, context: &Context<'_>) -> Poll<Option<Urgency>> {
-        let mut contents = self.contents.lock();
-        contents.reader.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
-        match contents.urgency {
-            None if !contents.is_replaced => Poll::Pending,
-            urgency => Poll::Ready(urgency),
+    /// Whether a request waits for what is pushed.
+    pub fn is_read(&self) -> bool {
+        self.state.lock().is_read
+    }
+
+    /// A POST has come. Any earlier one ends at once.
+    pub fn on_post(&self, now: Instant, hold: TimeDelta, datagrams: &[Vec<u8>]) -> Reader<'_> {
+        let mut state = self.state.lock();
+        state.mailbox.on_post(now, hold, datagrams);
+        (state.reader, state.is_read) = (state.reader + 1, true);
+        state.waker.take().into_iter().for_each(Waker::wake);
+        Reader { tab: self, number: state.reader }
+    }
+}
+
+impl Drop for Reader<'_> {
+    fn drop(&mut self) {
+        let mut state = self.tab.state.lock();
+        if state.reader == self.number {
+            (state.is_read, state.waker) = (false, None);
         }
     }
+}
 
-    pub fn take(&self) -> Vec<Vec<u8>> {
-        let mut contents = self.contents.lock();
-        contents.urgency = None;
-        std::mem::take(&mut contents.datagrams)
+impl Reader<'_> {
+    /// Waits until the reply is due. `None` if another reader has taken this one's place.
+    pub async fn reply(self) -> Option<Reply> {
+        let mut timer = pin!(tokio::time::sleep(std::time::Duration::ZERO));
+        poll_fn(|context| {
+            loop {
+                let (now, mut state) = (clock::now(), self.tab.state.lock());
+                let (due, is_latest) = (state.mailbox.due(), state.reader == self.number);
+                if !is_latest || due <= now {
+                    return Poll::Ready(is_latest.then(|| state.mailbox.take(now)));
+                }
+                state.waker = Some(context.waker().clone());
+                drop(state);
+                timer.as_mut().reset(tokio::time::Instant::now() + clock::until(due));
+                ready!(timer.as_mut().poll(context));
+            }
+        })
+        .await
     }
 }
 
-fn wake(mut contents: MutexGuard<Contents>) {
-    let reader = contents.reader.take();
-    drop(contents);
-    reader.into_iter().for_each(Waker::wake);
-}
-
-type Stripe = HashMap<SocketAddr, Arc<Mailbox>>;
-
-/// Those of one stream's tabs, by their stand-in addresses.
-pub(super) struct Mailboxes([Mutex<Stripe>; STRIPES]);
-
-impl Default for Mailboxes {
-    fn default() -> Self {
-        Self(std::array::from_fn(|_| Mutex::default()))
+impl Drop for Tab {
+    fn drop(&mut self) {
+        let mut stripe = self.table.of(self.address);
+        // The tab may have called again already.
+        if stripe.get(&self.address).is_some_and(|it| it.strong_count() == 0) {
+            stripe.remove(&self.address);
+        }
     }
 }
 
-impl Mailboxes {
-    fn stripe(&self, tab: SocketAddr) -> MutexGuard<'_, Stripe> {
+type Stripe = HashMap<SocketAddr, Weak<Tab>>;
+
+struct Stripes([Mutex<Stripe>; STRIPES]);
+
+impl Stripes {
+    fn of(&self, tab: SocketAddr) -> MutexGuard<'_, Stripe> {
         // A tab's address ends in a hash.
         let IpAddr::V6(ip) = tab.ip() else { return self.0[0].lock() };
         self.0[ip.to_bits() as usize % STRIPES].lock()
     }
+}
 
-    pub fn get(&self, tab: SocketAddr) -> Option<Arc<Mailbox>> {
-        self.stripe(tab).get(&tab).cloned()
-    }
+/// One stream's tabs, by their stand-in addresses.
+pub(super) struct Mailboxes {
+    table: Arc<Stripes>,
+    /// Each with the time until which it is held, soonest first.
+    lingering: Mutex<VecDeque<(Instant, Arc<Tab>)>>,
+}
 
-    pub fn open(&self, tab: SocketAddr, caller: IpAddr) -> OpenMailbox<'_> {
-        let (quota, contents) = Default::default();
-        let mailbox = Arc::new(Mailbox { caller, quota, contents });
-        let older = self.stripe(tab).insert(tab, mailbox.clone());
-        if let Some(older) = older {
-            // Answers to offers that it made by the old socket are still expected.
-            let quota = std::mem::take(&mut *older.quota.lock());
-            *mailbox.quota.lock() = quota;
-            let mut contents = older.contents.lock();
-            contents.is_replaced = true;
-            wake(contents);
-        }
-        OpenMailbox { all: self, tab, mailbox }
+impl Default for Mailboxes {
+    fn default() -> Self {
+        let table = Arc::new(Stripes(std::array::from_fn(|_| Mutex::default())));
+        Self { table, lingering: Mutex::default() }
     }
 }
 
-/// A tab's entry in the table, for as long as its socket is served.
-pub(super) struct OpenMailbox<'a> {
-    all: &'a Mailboxes,
-    pub tab: SocketAddr,
-    pub mailbox: Arc<Mailbox>,
-}
-
-impl Drop for OpenMailbox<'_> {
-    fn drop(&mut self) {
-        let mut stripe = self.all.stripe(self.tab);
-        // The tab may have opened another already.
-        if stripe.get(&self.tab).is_some_and(|it| Arc::ptr_eq(it, &self.mailbox)) {
-            stripe.remove(&self.tab);
-        }
+impl Mailboxes {
+    pub fn get(&self, address: SocketAddr) -> Option<Arc<Tab>> {
+        self.table.of(address).get(&address)?.upgrade()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use swarmcast_proto::Instant;
+    /// The tab at `address`, which is new unless somebody holds it.
+    pub fn open(&self, now: Instant, address: SocketAddr, caller: IpAddr) -> Arc<Tab> {
+        let mut stripe = self.table.of(address);
+        let entry = stripe.entry(address).or_default();
+        entry.upgrade().unwrap_or_else(|| {
+            let state = Mutex::new(State {
+                mailbox: Mailbox::default(),
+                reader: 0,
+                is_read: false,
+                waker: None,
+                routine_until: now + ROUTINE_INTERVAL * ROUTINE_BURST,
+                has_shown_ticket: false,
+            });
+            let (quota, table) = (Mutex::default(), self.table.clone());
+            let tab = Arc::new(Tab { address, caller, quota, state, table });
+            *entry = Arc::downgrade(&tab);
+            tab
+        })
+    }
 
-    use super::*;
+    /// Holds a `tab` for its next request.
+    pub fn linger(&self, now: Instant, tab: Arc<Tab>) {
+        let mut lingering = self.lingering.lock();
+        let excess = (lingering.len() + 1).saturating_sub(MAX_LINGERING);
+        lingering.drain(..excess);
+        lingering.push_back((now + Mailbox::LINGER, tab));
+    }
 
-    #[test]
-    fn a_flood_spends_no_other_tabs_quota_and_a_new_socket_does_not_renew_it() {
-        let (all, host) = (Mailboxes::default(), |n| SocketAddr::from(([64, 0, n, 1], 1)));
-        let open = |tab| all.open(host(tab), host(9).ip());
-        let flood = |tab| {
-            let mailbox = all.get(host(tab)).unwrap();
-            (0..1_000).filter(|_| mailbox.quota.lock().admit(Instant::ZERO, host(7), None)).count()
-        };
-        let _sockets = [1, 2].map(open);
-        assert_eq!([1, 2].map(flood), [48, 48]);
-        let _again = open(1);
-        assert_eq!(flood(1), 0);
+    /// Lets go of those whose time is up.
+    pub fn sweep(&self, now: Instant) {
+        let mut lingering = self.lingering.lock();
+        let over = lingering.partition_point(|(until, _)| *until <= now);
+        lingering.drain(..over);
     }
 }

@@ -4,6 +4,7 @@ mod api;
 mod batching;
 mod callers;
 mod come_back;
+mod door;
 mod fills;
 mod first_objects;
 mod frames;
@@ -14,6 +15,9 @@ mod inbox;
 mod mailboxes;
 mod objects;
 mod page;
+mod post;
+#[cfg(test)]
+mod post_tests;
 mod preflight;
 mod repeats;
 mod rewind;
@@ -21,6 +25,7 @@ mod routes;
 #[cfg(test)]
 mod signal_tests;
 mod sites;
+mod socket_boxes;
 mod status;
 mod tracker_list;
 mod websocket;

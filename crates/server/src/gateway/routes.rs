@@ -18,7 +18,7 @@ use super::idle_timer::IdleTimer;
 use super::refusal::{is_navigation, no_such_page, refusal};
 use super::sites::{Site, Sites};
 use super::{
-    Callers, Hls, PublicStatus, Response, api, come_back, preflight, rewind, tracker_list,
+    Callers, Hls, PublicStatus, Response, api, come_back, post, preflight, rewind, tracker_list,
     websocket,
 };
 use crate::Egress;
@@ -37,6 +37,22 @@ pub(super) struct Routes {
     pub api: api::Slot,
 }
 
+/// What a connection has carried of tabs' POSTs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Posts {
+    None,
+    Some,
+    /// The last has been answered.
+    Over,
+}
+
+/// A browser closes a connection once it has read the last reply. Only then can a reset lose nothing.
+async fn reset_when_closed(connection: &Connection) -> io::Result<()> {
+    tokio::time::timeout(IDLE_TIMEOUT, connection.peek()).await??;
+    connection.reset();
+    Ok(())
+}
+
 impl Routes {
     pub async fn serve(
         &self,
@@ -45,6 +61,7 @@ impl Routes {
         is_encrypted: bool,
     ) -> io::Result<()> {
         let upgrade = &Mutex::new(None);
+        let posts = &Mutex::new(Posts::None);
         let idle_timer = &IdleTimer::default();
         let respond = |mut request: hyper::Request<Incoming>| async move {
             let caller = self.callers.of_request(connection.peer.ip(), request.headers());
@@ -67,9 +84,22 @@ impl Routes {
             }
             let is_signalling = request.uri().path() == "/signal";
             connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
+            let is_navigation = is_navigation(request.headers());
             let response = match (request.method(), request.uri().path()) {
                 (&Method::OPTIONS, _) => Ok(preflight::answer()),
                 _ if is_signalling && site.sockets.is_none() => Err(StatusCode::GONE),
+                (&Method::POST, _) if is_signalling => {
+                    let door = site.sockets.as_ref().expect("it has not gone");
+                    let is_proxy = self.callers.is_trusted(connection.peer.ip());
+                    let is_unjudged = *posts.lock() != Posts::None || is_proxy;
+                    let poster = post::Poster { connection, caller, is_unjudged };
+                    post::answer(door, request.into_body(), poster).await.map(|(response, keep)| {
+                        connection.extend_life();
+                        idle_timer.extend(keep.unwrap_or_default().saturating_sub(IDLE_TIMEOUT));
+                        *posts.lock() = if keep.is_some() { Posts::Some } else { Posts::Over };
+                        response
+                    })
+                }
                 _ if is_signalling && !self.admits_forwarded(connection, caller) => {
                     Err(StatusCode::SERVICE_UNAVAILABLE)
                 }
@@ -103,7 +133,7 @@ impl Routes {
                 _ => Err(StatusCode::NOT_FOUND),
             };
             let mut response = match response {
-                Err(StatusCode::NOT_FOUND) if is_navigation(request.headers()) => {
+                Err(StatusCode::NOT_FOUND) if is_navigation => {
                     no_such_page(self.sites.get("").is_some_and(|it| it.page.is_some()))
                 }
                 other => other.unwrap_or_else(refusal),
@@ -126,6 +156,9 @@ impl Routes {
             .with_upgrades();
         // Boxed, so that a WebSocket does not go on holding room for it.
         Box::pin(requests).await.map_err(io::Error::other)?;
+        if *posts.lock() == Posts::Over {
+            return reset_when_closed(connection).await;
+        }
         let Some((upgrade, caller, early, Some(sockets))) = upgrade.lock().take() else {
             return Ok(());
         };

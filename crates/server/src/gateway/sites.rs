@@ -7,8 +7,8 @@ use hyper::Uri;
 use parking_lot::RwLock;
 use swarmcast_node::WebRtc;
 
+use super::door::Door;
 use super::hls::Signpost;
-use super::websocket::WebSockets;
 use super::{HlsAdmission, Objects, Page, PublicStatus};
 
 /// One stream's paths.
@@ -22,7 +22,7 @@ pub struct Site {
     pub objects: Option<Objects>,
     /// With this and no objects, as at a tracker, it admits the edge's HLS players.
     pub hls_admission: Option<HlsAdmission>,
-    pub(super) sockets: Option<WebSockets>,
+    pub(super) sockets: Option<Door>,
     /// With this, it has no HLS of its own.
     pub(super) signpost: Option<Signpost>,
 }
@@ -40,7 +40,7 @@ impl Site {
 
     /// Lets tabs call the node on `socket` at `/signal`.
     pub fn accept_tabs(&mut self, socket: &mut WebRtc) {
-        let sockets = WebSockets::new(socket.beneath().waker(), socket.egress().clone());
+        let sockets = Door::new(socket.beneath().waker(), socket.egress().clone());
         socket.accept_tabs(self.sockets.insert(sockets).clone());
     }
 

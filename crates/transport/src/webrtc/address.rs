@@ -18,6 +18,11 @@ pub fn tab_address(secret: &TabSecret, ip: IpAddr) -> SocketAddr {
     (octets, 1).into()
 }
 
+/// The tab's address whose last 14 bytes are these.
+pub fn tab_address_ending_in(rest: u128) -> SocketAddr {
+    (std::net::Ipv6Addr::from_bits(u128::from(TAB_PREFIX) << 112 | rest), 1).into()
+}
+
 /// How the stand-in for a server's name begins. The block is kept for documentation.
 const NAME_PREFIX: [u8; 6] = [0x3f, 0xff, 0, 0, 0, 0];
 

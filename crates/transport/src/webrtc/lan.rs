@@ -5,9 +5,10 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::Candidate;
 use super::signal::Signal;
-use crate::prefix::{HomePrefixes, is_public};
+use crate::connection::{unconnected_datagram, unconnected_payload};
+use crate::prefix::{HomePrefixes, IpPrefix, is_public};
+use crate::wire::{Candidate, Description, TrackerMessage};
 
 /// Lower ports are where a router's or a printer's services listen.
 const LOWEST_PORT: u16 = 1024;
@@ -33,41 +34,75 @@ impl LanPolicy {
     /// A public one must also pass the [`CheckQuota`](super::CheckQuota).
     pub fn may_check(&self, candidate: &Candidate, peer: SocketAddr, via: SocketAddr) -> bool {
         let Ok(ip) = candidate.host.parse::<IpAddr>() else {
-            let is_uuid = |name: &str| {
-                name.len() == UUID_LEN
-                    && name.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-')
-            };
-            return candidate.host.strip_suffix(".local").is_some_and(is_uuid);
+            return is_browsers_name(&candidate.host);
         };
         let address = SocketAddr::new(ip, candidate.port);
-        let is_on_a_lan = matches!(ip, IpAddr::V4(ip) if ip.is_private());
         // If trackers see us at a private address, the whole broadcast is on a private network.
         self.home.is_empty()
             || self.trackers.contains(&address)
             || is_public(address)
-            || (is_on_a_lan && candidate.port >= LOWEST_PORT && self.is_neighbour(peer, via))
+            || (is_on_a_lan(ip, candidate.port) && self.is_neighbour(peer, via))
     }
 }
 
-/// The signal that a tracker passes on in place of `datagram`, between two `ends` whose real
-/// addresses it has seen. It has no private candidates, unless those two may be on one LAN.
+/// Removes from a `tab`'s card the public addresses that it is known not to have: those in another
+/// prefix, in the version of IP that it called by. Returns whether there were any.
+pub fn drop_foreign_candidates(card: &mut Description, tab: SocketAddr) -> bool {
+    let (Some(home), count) = (IpPrefix::of(tab), card.candidates.len()) else { return false };
+    card.candidates.retain(|it| {
+        let prefix = it.host.parse::<IpAddr>().ok().and_then(|ip| IpPrefix::of((ip, 0).into()));
+        prefix.is_none_or(|it| it == home || it.is_ipv4() != home.is_ipv4())
+    });
+    card.candidates.len() < count
+}
+
+/// Leaves in a `peer`'s card only what its `receiver` may check and could reach, since a page that has
+/// no core yet checks them all.
+pub fn drop_local_candidates(card: &mut Description, peer: SocketAddr, receiver: SocketAddr) {
+    let [ours, theirs] = [receiver, peer].map(IpPrefix::of);
+    let may_share_lan = ours == theirs || ours.is_none() || theirs.is_none();
+    card.candidates.retain(|it| match it.host.parse::<IpAddr>() {
+        Ok(ip) if ours.is_none() || is_public((ip, 0).into()) => true,
+        Ok(ip) => ours == theirs && is_on_a_lan(ip, it.port),
+        Err(_) => !it.is_address() || (may_share_lan && is_browsers_name(&it.host)),
+    });
+}
+
+/// What a tracker sends in place of `datagram`, a signal or an introduction between two `ends` whose
+/// real addresses it has seen. It has no private candidates, unless those two may be on one LAN.
 ///
 /// The ends themselves know only each other's prefix, which a carrier's customers share.
 pub fn hide_private_candidates(datagram: Vec<u8>, ends: [IpAddr; 2]) -> Vec<u8> {
-    let Some(mut signal) = Signal::parse(&datagram) else { return datagram };
-    drop_private_candidates(&mut signal, ends);
-    signal.write()
+    if let Some(mut signal) = Signal::parse(&datagram) {
+        drop_private_candidates(&mut signal.description, ends);
+        return signal.write();
+    }
+    let message = unconnected_payload(&datagram).and_then(TrackerMessage::parse);
+    let Some(TrackerMessage::Introduction(mut introduction)) = message else { return datagram };
+    drop_private_candidates(&mut introduction.theirs, ends);
+    unconnected_datagram(&TrackerMessage::Introduction(introduction).write())
 }
 
-pub(super) fn drop_private_candidates(signal: &mut Signal, ends: [IpAddr; 2]) {
+pub(super) fn drop_private_candidates(description: &mut Description, ends: [IpAddr; 2]) {
     let is_apart = match ends.map(|it| it.to_canonical()) {
         [IpAddr::V6(one), IpAddr::V6(other)] => one.segments()[..4] != other.segments()[..4],
         [one, other] => one != other,
     };
     let is_public = |ip| is_public(SocketAddr::new(ip, 0));
     if is_apart && ends.into_iter().all(is_public) {
-        signal.description.candidates.retain(|it| it.host.parse().ok().is_none_or(is_public));
+        description.candidates.retain(|it| it.host.parse().ok().is_none_or(is_public));
     }
+}
+
+fn is_browsers_name(host: &str) -> bool {
+    let is_uuid = |name: &str| {
+        name.len() == UUID_LEN && name.bytes().all(|it| it.is_ascii_hexdigit() || it == b'-')
+    };
+    host.strip_suffix(".local").is_some_and(is_uuid)
+}
+
+fn is_on_a_lan(ip: IpAddr, port: u16) -> bool {
+    matches!(ip, IpAddr::V4(ip) if ip.is_private()) && port >= LOWEST_PORT
 }
 
 #[cfg(test)]

@@ -29,7 +29,7 @@ impl PassingSignal {
     /// What to send on, if it came `from` that tab, and the two `ends` are really at those addresses.
     pub fn pass_on(mut self, from: SocketAddr, ends: [IpAddr; 2]) -> Vec<u8> {
         self.signal.leg = Leg::From(from);
-        drop_private_candidates(&mut self.signal, ends);
+        drop_private_candidates(&mut self.signal.description, ends);
         self.signal.write()
     }
 }

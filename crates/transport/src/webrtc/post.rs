@@ -35,16 +35,22 @@ impl<'a> Post<'a> {
     pub const MAX_LEN: usize = 16 << 10;
     /// The most parts in one.
     pub const MAX_PARTS: usize = 64;
+    /// The longest part, which is more than UDP would carry.
+    pub const MAX_PART_LEN: usize = 1_500;
     /// The longest hold. Proxies give up on a reply after 30 s or so.
     pub const MAX_HOLD: TimeDelta = TimeDelta::secs(15);
 
-    /// `None` if it is cut short, or has too many parts.
+    /// `None` if it is cut short, or has too many parts or too long a one.
     pub fn parse(body: &'a [u8]) -> Option<Self> {
         let (&secret, rest) = body.split_first_chunk()?;
         let (&hold, rest) = rest.split_first_chunk()?;
         let hold = TimeDelta::millis(u16::from_be_bytes(hold).into()).min(Self::MAX_HOLD);
         let parts = parts(rest).filter(|it| it.len() <= Self::MAX_PARTS)?;
-        Some(Self { secret, hold, parts })
+        parts.iter().all(|it| it.len() <= Self::MAX_PART_LEN).then_some(Self {
+            secret,
+            hold,
+            parts,
+        })
     }
 
     /// The body.
@@ -122,7 +128,7 @@ impl Mailbox {
         let has_request = datagrams.iter().any(|it| !is_signal(it));
         self.awaits_time = payloads.any(TrackerMessage::is_time_request);
         self.hold_ends = now + if has_request { hold.max(PATIENCE) } else { hold };
-        (self.unhandled, self.posted) = (datagrams.len(), now);
+        (self.unhandled, self.posted) = (self.unhandled + datagrams.len(), now);
     }
 
     /// The tracker has handled one of those, and all that it sent then has been [pushed](Self::push).
@@ -137,7 +143,7 @@ impl Mailbox {
         }
         self.waiting.push(datagram.to_vec());
         let payload = unconnected_payload(datagram);
-        let payload = payload.filter(|it| !TrackerMessage::is_introduction(it));
+        let payload = payload.filter(|it| TrackerMessage::introduced_peer(it).is_none());
         let Some(message) = payload.and_then(TrackerMessage::parse) else { return };
         self.awaits_time &= message.as_time().is_none();
         let wait = match message {
@@ -168,5 +174,56 @@ impl Mailbox {
         let is_over = self.last_offer_ends.take().is_some() && expected == TimeDelta::ZERO;
         let keep = (!is_over).then(|| expected + Self::LINGER);
         Reply { datagrams: std::mem::take(&mut self.waiting), keep }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connection::unconnected_datagram;
+    use crate::wire::{Ciphertext, SealedReply, TimeNonce};
+
+    fn at(ms: i64) -> Instant {
+        Instant::ZERO + TimeDelta::millis(ms)
+    }
+
+    fn datagram(message: TrackerMessage) -> Vec<u8> {
+        unconnected_datagram(&message.write())
+    }
+
+    fn answer(next_ms: i64, is_last: bool) -> Vec<u8> {
+        let (next_request_after, message) = (TimeDelta::millis(next_ms), Ciphertext(vec![0; 20]));
+        let reply = SealedReply { next_request_after, is_last, nonce: [0; 12], message };
+        datagram(TrackerMessage::SealedReply(reply.into()))
+    }
+
+    /// After a POST of this `request` at 0, which the tracker has `answered` at 10 ms.
+    fn mailbox(request: Vec<u8>, answered: &[Vec<u8>]) -> Mailbox {
+        let mut mailbox = Mailbox::default();
+        mailbox.on_post(at(0), TimeDelta::ZERO, &[request]);
+        answered.iter().for_each(|it| mailbox.push(at(10), it));
+        assert_eq!(mailbox.due(), at(0) + LONGEST_QUEUE, "more may follow in this turn");
+        mailbox.on_handled();
+        mailbox
+    }
+
+    #[test]
+    fn a_reply_waits_for_an_answer_or_for_the_time_but_not_for_long() {
+        let time = datagram(TrackerMessage::time_request(TimeNonce([1; 16]), 0));
+        assert_eq!(mailbox(vec![4, 2], &[answer(0, false)]).due(), at(0));
+        assert_eq!(mailbox(vec![4, 2], &[]).due(), at(0) + PATIENCE);
+        assert_eq!(mailbox(time, &[answer(0, false)]).due(), at(0) + PATIENCE);
+    }
+
+    #[test]
+    fn the_last_reply_is_held_while_the_tab_is_named_and_ends_the_connection_unless_more_is_due() {
+        let offer = datagram(TrackerMessage::PunchRequest { token: 0, viewers: vec![] });
+        let kept = [vec![], vec![offer], vec![answer(5_000, false)], vec![answer(40_000, false)]];
+        let kept = kept.map(|others| {
+            let mut mailbox = mailbox(vec![4, 3], &[&[answer(150, true)], &others[..]].concat());
+            assert_eq!(mailbox.due(), at(160) + LAST_SLACK);
+            mailbox.take(at(210)).keep.map(|it| (it - Mailbox::LINGER).as_millis())
+        });
+        assert_eq!(kept, [None, Some(1_300), Some(4_800), None]);
     }
 }

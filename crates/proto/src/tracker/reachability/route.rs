@@ -59,6 +59,11 @@ impl Paths {
         };
         Self { reach, nat_untested: header.nat_untested, ipv6, private }
     }
+
+    /// A native viewer's private address and its IPv6 address, if it has told of them.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.private.map(Into::into).into_iter().chain(self.ipv6.map(Into::into))
+    }
 }
 
 impl Caller {

@@ -1,4 +1,5 @@
 mod admission;
+mod cards;
 mod ipv6;
 mod load;
 mod millions;

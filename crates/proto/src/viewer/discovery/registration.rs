@@ -621,7 +621,9 @@ impl Registration {
             let sample =
                 if index == current { self.qoe.take_playback() } else { QoeReport::default() };
             let list = trackers.list_to_show(now, header.admitted);
-            let header = self.header_for(trackers, index, RequestHeader { sample, list, ..header });
+            let card = trackers.card.filter(|_| room > 0);
+            let header = RequestHeader { sample, list, card, ..header };
+            let header = self.header_for(trackers, index, header);
             let headcount = trackers.headcount.filter(|_| index == current);
             let announcement = Announcement { key: net.key(), room, defaulter, headcount };
             trackers.send(index, TrackerMessage::Announce(header, announcement), net);

@@ -105,6 +105,8 @@ pub(in crate::viewer) struct TrackerClient {
     pub screen: Option<ScreenReport>,
     /// Goes with each announcement there.
     pub headcount: Option<Headcount>,
+    /// Goes with each announcement of room.
+    pub card: Option<crate::wire::StandingCard>,
 }
 
 impl TrackerClient {
@@ -127,6 +129,7 @@ impl TrackerClient {
             credentials: config.ticket.clone().map(credentials),
             screen: None,
             headcount: None,
+            card: None,
         };
         client.follow_choice();
         client

@@ -1,0 +1,79 @@
+//! Telling a caller's new parents of it, and it of them: with cards, or by a request to punch.
+
+use std::net::SocketAddr;
+
+use super::Tracker;
+use super::dealer::Deal;
+use super::peer_table::Entry;
+use super::reachability::Route;
+use super::request::Request;
+use crate::webrtc::is_tab;
+use crate::wire::{Nat, PeerResponse, TrackerMessage};
+use crate::{LinkProfile, Net, UDP_OVERHEAD};
+
+/// A native parent's NAT stays shut if its introduction is lost, and nobody asks for another.
+const COPIES_BY_UDP: usize = 2;
+
+impl Tracker {
+    /// Sends whatever must go before the `answer` that names these `parents`.
+    pub(super) fn introduce(
+        &mut self,
+        request: &Request,
+        answer: PeerResponse,
+        parents: Vec<(Entry, Route)>,
+        net: &mut impl Net,
+    ) -> PeerResponse {
+        let (child, rendition) = (request.from, usize::from(request.header.rendition));
+        let mut hand = self.dealer.take_hand(request.now, child);
+        let is_rush = hand.is_some() && self.handlers[rendition].rush.is_on();
+        // What goes to tabs is paid for by the driver.
+        let (mut own_bytes, mut drivers_bytes) = (0, 0);
+        for (parent, route) in parents {
+            let address = parent.contact.address;
+            let deal = hand.as_mut().map(|it| self.dealer.deal((child, it), &parent));
+            match deal.unwrap_or(Deal::BySignals) {
+                Deal::Linked => {}
+                Deal::BySignals => {
+                    drivers_bytes += LinkProfile::between(&[child, address]).signalling_bytes;
+                    if route.needs_punch || self.dealer.has_deck(address) {
+                        let (token, viewers) = (parent.token, vec![route.child]);
+                        let punch = TrackerMessage::PunchRequest { token, viewers };
+                        own_bytes += self.send_unconnected(address, &punch, net);
+                    }
+                }
+                Deal::Pair { to_child, to_parent } => {
+                    let [to_child, to_parent] =
+                        [to_child, to_parent].map(TrackerMessage::Introduction);
+                    drivers_bytes += self.send_to_tab(child, &to_child, net);
+                    if is_tab(address) {
+                        drivers_bytes += self.send_to_tab(address, &to_parent, net);
+                    } else if parent.paths.reach.nat != Nat::Open || parent.paths.reach.ipv6 {
+                        for _ in 0..COPIES_BY_UDP {
+                            own_bytes += self.send_unconnected(address, &to_parent, net);
+                        }
+                    }
+                    // Signals would cost the tracker more than all the rest of the join.
+                    if is_rush && self.dealer.is_out_of_cards(address) {
+                        self.handlers[rendition].table.stop_offering(address);
+                    }
+                }
+            }
+        }
+        hand.into_iter().for_each(|it| self.dealer.put_away(child, it));
+        self.shedder.attribute(child, request.priority, own_bytes, drivers_bytes);
+        PeerResponse { is_rush, ..answer }
+    }
+
+    fn send_to_tab(
+        &mut self,
+        tab: SocketAddr,
+        message: &TrackerMessage,
+        net: &mut impl Net,
+    ) -> usize {
+        let message = message.write();
+        net.send_unconnected(tab, &message);
+        let bytes = message.len() + 1 + UDP_OVERHEAD;
+        self.shedder.note_overhead(bytes as u64);
+        bytes
+    }
+}

@@ -1,0 +1,215 @@
+//! What a tracker tells each end of a link, given their cards.
+
+use std::ops::Range;
+
+use crate::fixtures::*;
+use crate::tracker::*;
+use crate::webrtc::tab_address;
+use crate::wire::{
+    Announcement, Candidate, Card, Deck, Description, Introduction, Nat, Reach, RequestHeader,
+    StandingCard,
+};
+use crate::{PeerKey, Role};
+
+const NAME: &str = "1f4712db-ea17-4bcf-a596-105139dfd8bf.local";
+
+struct Rig {
+    tracker: Tracker,
+    now: Instant,
+}
+
+/// The tab with this number is in that number's /24.
+fn ip(tab: u16) -> std::net::IpAddr {
+    [64, (tab >> 8) as u8, tab as u8, 1].into()
+}
+
+fn tab(number: u16) -> SocketAddr {
+    tab_address(&[0; 16], ip(number))
+}
+
+fn deck(is_for_children: bool, numbers: Range<u16>, hosts: &[&str]) -> Deck {
+    let card = |number: u16| {
+        let candidate = |host: &&str| Candidate { host: host.to_string(), port: 5_000 + number };
+        let (ufrag, password) = (format!("u{number}"), "secret".into());
+        let candidates = hosts.iter().map(candidate).collect();
+        Card {
+            number,
+            description: Description { ufrag, password, fingerprint: [1; 32], candidates },
+        }
+    };
+    Deck { is_for_children, cards: numbers.map(card).collect(), ..Deck::default() }
+}
+
+fn header(token: u64) -> RequestHeader {
+    let reach = Reach::ipv4(Nat::Cone);
+    RequestHeader { token, reach, admitted: true, upload_lanes: Some(99), ..Default::default() }
+}
+
+type Sent = Vec<(SocketAddr, TrackerMessage)>;
+
+impl Rig {
+    fn new(paid: bool) -> Self {
+        let (stream, budget) = (StreamKey([1; 32]), Rate::kbps(1_000_000));
+        let (seed, params) = ([2; 32], &Params::DEFAULT);
+        let config = TrackerConfig { stream, budget, paid, wall_clock: 0, seed, params };
+        Self { tracker: Tracker::new(config, at(0)), now: at(1_000) }
+    }
+
+    fn show(
+        &mut self,
+        from: SocketAddr,
+        deck: Option<Deck>,
+        request: Option<TrackerMessage>,
+    ) -> Sent {
+        let mut net = Notepad::default();
+        for message in deck.map(|it| TrackerMessage::Deck(it.into())).into_iter().chain(request) {
+            self.tracker.on_unconnected(self.now, from, &message.write(), &mut net);
+        }
+        net.destinations.into_iter().zip(net.payloads).collect()
+    }
+
+    fn announce(&mut self, from: SocketAddr, header: RequestHeader, deck: Option<Deck>) {
+        let cookie = self.tracker.check_cookie(self.now, from, 0).unwrap_err();
+        let offer =
+            Announcement { key: PeerKey([1; 32]), room: 99, defaulter: None, headcount: None };
+        self.show(
+            from,
+            deck,
+            Some(TrackerMessage::Announce(RequestHeader { cookie, ..header }, offer)),
+        );
+    }
+
+    fn ask(&mut self, from: SocketAddr, deck: Option<Deck>) -> Sent {
+        self.show(from, deck, Some(TrackerMessage::PeerRequest(header(0), 12)))
+    }
+
+    /// The numbers of the parent's card and of the child's, if the first tab is introduced to this `child`.
+    fn pair(&mut self, child: u16, cards: Range<u16>) -> Option<(u16, u16)> {
+        let sent = self.ask(tab(child), Some(deck(false, cards, &[])));
+        let (parents, childs) = (told(&sent, tab(1)).pop()?, told(&sent, tab(child)).pop()?);
+        assert_eq!((parents.peer, parents.theirs.ufrag), (tab(child), format!("u{}", childs.card)));
+        assert_eq!((childs.peer, childs.theirs.ufrag), (tab(1), format!("u{}", parents.card)));
+        assert!(childs.is_parent && !parents.is_parent);
+        Some((parents.card, childs.card))
+    }
+}
+
+fn told(sent: &Sent, whom: SocketAddr) -> Vec<Introduction> {
+    let introduction = |(to, message): &(_, _)| match message {
+        TrackerMessage::Introduction(it) if *to == whom => Some(Introduction::clone(it)),
+        _ => None,
+    };
+    sent.iter().filter_map(introduction).collect()
+}
+
+fn is_told_of_an_offer(sent: &Sent, whom: SocketAddr) -> bool {
+    sent.iter().any(|it| matches!(it, (to, TrackerMessage::PunchRequest { .. }) if *to == whom))
+}
+
+fn named(sent: &Sent) -> usize {
+    let Some((_, TrackerMessage::PeerResponse(answer))) = sent.last() else { panic!("{sent:?}") };
+    answer.parents.len()
+}
+
+#[test]
+fn no_card_is_dealt_twice_though_it_is_shown_again() {
+    let mut rig = Rig::new(false);
+    rig.announce(tab(1), header(1), Some(deck(true, 20..23, &[])));
+    assert_eq!([rig.pair(2, 0..2), rig.pair(2, 0..2)], [Some((20, 0)), Some((21, 1))]);
+    assert_eq!(rig.pair(2, 0..2), None);
+    rig.announce(tab(1), header(1), Some(deck(true, 20..23, &[])));
+    assert_eq!([rig.pair(3, 0..2), rig.pair(4, 0..2)], [Some((22, 0)), None]);
+    rig.show(tab(1), Some(deck(true, 22..24, &[])), None);
+    assert_eq!(rig.pair(4, 0..2), Some((23, 0)));
+}
+
+#[test]
+fn a_parent_that_is_named_with_no_card_is_told_to_listen_unless_the_two_are_linked() {
+    let mut rig = Rig::new(false);
+    rig.announce(tab(1), header(1), Some(deck(true, 0..4, &[])));
+    let sent = rig.ask(tab(2), None);
+    assert!(named(&sent) == 1 && is_told_of_an_offer(&sent, tab(1)));
+    let linked = Deck { linked: vec![Deck::tag(tab(1))], ..deck(false, 0..4, &[]) };
+    let sent = rig.ask(tab(3), Some(linked));
+    assert!(named(&sent) == 1 && sent.iter().all(|it| it.0 == tab(3)));
+    assert_eq!(told(&sent, tab(3)), []);
+}
+
+#[test]
+fn cards_go_with_their_offer_or_with_an_announcement_that_has_none() {
+    for is_announced in [true, false] {
+        let mut rig = Rig::new(false);
+        rig.announce(tab(1), header(1), Some(deck(true, 0..4, &[])));
+        rig.now = at(if is_announced { 2_100 } else { 3_600 });
+        rig.tracker.on_timer(rig.now, &mut Notepad::default());
+        assert!(rig.tracker.dealer.has_deck(tab(1)) == is_announced);
+        rig.announce(tab(1), header(1), None);
+        assert_eq!(rig.pair(2, 0..2), None);
+    }
+}
+
+#[test]
+fn nothing_is_kept_of_a_deck_whose_request_is_refused_or_never_comes() {
+    for paid in [true, false] {
+        let mut rig = Rig::new(paid);
+        match paid {
+            true => rig.announce(tab(1), header(1), Some(deck(true, 0..4, &[]))),
+            false => assert_eq!(rig.show(tab(1), Some(deck(true, 0..4, &[])), None), []),
+        }
+        assert!(!rig.tracker.dealer.has_deck(tab(1)));
+    }
+}
+
+#[test]
+fn a_false_card_aims_nobody_at_a_bystander_or_into_its_own_network() {
+    let hosts_told = |parents: &[&str], childs: &[&str], child| {
+        let mut rig = Rig::new(false);
+        rig.announce(tab(1), header(1), Some(deck(true, 0..4, parents)));
+        let sent = rig.ask(child, Some(deck(false, 0..4, childs)));
+        [child, tab(1)].map(|whom| {
+            let candidates = told(&sent, whom).pop()?.theirs.candidates;
+            Some(Vec::from_iter(candidates.into_iter().map(|it| it.host)).join(" "))
+        })
+    };
+    let text = |it: &str| Some(it.to_owned());
+    let (stranger, neighbour) = (tab(2), tab_address(&[1; 16], ip(1)));
+    assert_eq!(hosts_told(&["64.0.9.1"], &[], stranger), [None, None]);
+    assert_eq!(
+        hosts_told(&["64.0.1.1", "10.0.0.1", NAME], &["64.0.9.1", "2001:db8::1"], stranger),
+        [text("64.0.1.1"), text("2001:db8::1")]
+    );
+    assert_eq!(
+        hosts_told(&["10.0.0.1", NAME], &["127.0.0.1", "printer.local", "example.org"], neighbour),
+        [text(&format!("10.0.0.1 {NAME}")), text("")]
+    );
+}
+
+#[test]
+fn a_native_parents_card_follows_from_its_standing_one_and_it_is_told_only_to_open_a_nat() {
+    for nat in [Nat::Open, Nat::Cone] {
+        let (mut rig, app) = (Rig::new(false), SocketAddr::new(ip(1), 7_000));
+        let card = StandingCard { fingerprint: [3; 32], secret: [4; 16] };
+        rig.announce(
+            app,
+            RequestHeader { card: Some(card), reach: Reach::ipv4(nat), ..header(1) },
+            None,
+        );
+        let sent = rig.ask(tab(2), Some(deck(false, 5..9, &["64.0.2.1"])));
+        let childs = told(&sent, tab(2)).pop().unwrap();
+        assert_eq!((childs.peer, childs.proof, childs.theirs), (app, 0, card.for_tab(tab(2), 5)));
+        let proof = told(&sent, app).pop().map(|it| it.proof);
+        assert_eq!(proof, (nat == Nat::Cone).then(|| card.proof(tab(2), 5)));
+    }
+}
+
+#[test]
+fn in_a_rush_a_parent_whose_cards_have_run_out_is_named_no_more() {
+    let mut rig = Rig::new(false);
+    for _ in 0..20 {
+        (0..100).for_each(|_| rig.tracker.handlers[0].rush.on_admitted());
+        rig.tracker.handlers[0].rush.tick(&Params::DEFAULT.discovery);
+    }
+    rig.announce(tab(1), header(1), Some(deck(true, 0..2, &[])));
+    let counts = [2, 3, 4].map(|it| named(&rig.ask(tab(it), Some(deck(false, 0..12, &[])))));
+    assert_eq!(counts, [1, 1, 0]);
+}

@@ -1,0 +1,88 @@
+//! Answers a browser's POST of datagrams. `docs/spec/browsers.md` specifies it.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use hyper::{StatusCode, header};
+use swarmcast_node::clock;
+use swarmcast_proto::edge::head_start;
+use swarmcast_proto::webrtc::{Mailbox, Post, Reply, may_go_by_http, put_part, tab_address};
+use tokio::time::timeout;
+
+use super::door::Door;
+use super::first_objects::first_objects;
+use super::{READ_TIMEOUT, Response};
+use crate::tcp::Connection;
+
+/// Who has posted, and on what.
+pub(super) struct Poster<'a> {
+    pub connection: &'a Connection,
+    pub caller: IpAddr,
+    /// The connection was let in for another tab, or as a proxy's. So a new tab has yet to be judged.
+    pub is_unjudged: bool,
+}
+
+/// The response, and how long to keep the connection after it. `None` if the tab will not use it again.
+pub(super) async fn answer(
+    door: &Door,
+    body: Incoming,
+    Poster { connection, caller, is_unjudged }: Poster<'_>,
+) -> Result<(Response, Option<Duration>), StatusCode> {
+    let body = match timeout(READ_TIMEOUT, Limited::new(body, Post::MAX_LEN).collect()).await {
+        Ok(Ok(body)) => body.to_bytes(),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(StatusCode::PAYLOAD_TOO_LARGE)?,
+        Ok(Err(_)) => Err(StatusCode::BAD_REQUEST)?,
+        Err(_) => Err(StatusCode::REQUEST_TIMEOUT)?,
+    };
+    let post = Post::parse(&body).ok_or(StatusCode::BAD_REQUEST)?;
+    let datagrams = datagrams_in(&post).ok_or(StatusCode::BAD_REQUEST)?;
+    let (now, address, hold) = (clock::now(), tab_address(&post.secret, caller), post.hold);
+    // Otherwise it would keep hyper's buffer for as long as the reply is held.
+    drop(body);
+    let mailboxes = &door.0.mailboxes;
+    let is_new = is_unjudged && mailboxes.get(address).is_none();
+    if is_new && !connection.admission().admits_connection(now, caller) {
+        return Err(StatusCode::SERVICE_UNAVAILABLE);
+    }
+    let tab = mailboxes.open(now, address, caller);
+    let reader = tab.on_post(now, hold, &datagrams);
+    door.give_to_driver(&tab, datagrams, connection);
+    let replaced = Reply { datagrams: Vec::new(), keep: Some(Mailbox::LINGER) };
+    let Reply { datagrams, keep } = reader.reply().await.unwrap_or(replaced);
+    connection.set_class(door.class_of(&tab));
+    let mut response = Response::new(body_of(&datagrams).into());
+    match keep {
+        Some(_) => mailboxes.linger(clock::now(), tab),
+        None => {
+            let close = header::HeaderValue::from_static("close");
+            response.headers_mut().insert(header::CONNECTION, close);
+        }
+    }
+    Ok((response, keep.map(|it| Duration::from_micros(it.as_micros() as u64))))
+}
+
+/// `None` if a part is neither text, nor a datagram that may go by HTTP. Unknown words are skipped.
+fn datagrams_in(post: &Post) -> Option<Vec<Vec<u8>>> {
+    let mut datagrams = Vec::with_capacity(post.parts.len());
+    for part in &post.parts {
+        if may_go_by_http(part) {
+            datagrams.push(part.to_vec());
+        } else {
+            let word =
+                str::from_utf8(part).ok().filter(|it| it.starts_with(char::is_alphabetic))?;
+            datagrams.extend(head_start::datagram_for(word));
+        }
+    }
+    Some(datagrams)
+}
+
+fn body_of(datagrams: &[Vec<u8>]) -> Vec<u8> {
+    let mut body = Vec::with_capacity(datagrams.iter().map(|it| 2 + it.len()).sum());
+    for datagram in datagrams {
+        first_objects(datagram).inspect(|it| put_part(&mut body, it.as_bytes()));
+        put_part(&mut body, datagram);
+    }
+    body
+}
