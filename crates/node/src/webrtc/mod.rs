@@ -24,6 +24,7 @@ mod unproven;
 mod unused;
 mod usage;
 
+use std::borrow::Cow;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
@@ -287,11 +288,15 @@ impl<S: Socket> WebRtc<S> {
     /// gone would leave the other to take its silence for a fault of its own NAT.
     fn send_introduction(&mut self, now: Instant, ends: [SocketAddr; 2], introduction: &[u8]) {
         let [peer, to] = ends;
-        if IpPrefix::of(peer) == IpPrefix::of(to) {
-            let vetted = self.vet_relayed(ends, introduction.to_vec());
-            vetted.into_iter().for_each(|it| _ = self.route(now, to, &it));
-        } else if !is_tab(peer) || self.locate(peer).is_some() {
-            self.route(now, to, introduction);
+        let vetted = match IpPrefix::of(peer) == IpPrefix::of(to) {
+            true => self.vet_relayed(ends, introduction.to_vec()).map(Cow::Owned),
+            false => (!is_tab(peer) || self.locate(peer).is_some()).then_some(introduction.into()),
+        };
+        // A channel mends no losses, and nobody asks for another.
+        if let Some(vetted) = vetted
+            && self.route(now, to, &vetted)
+        {
+            self.route(now, to, &vetted);
         }
     }
 
