@@ -69,11 +69,42 @@ struct Readings {
     /// What the readings have lately gained on the best before them, and since when.
     gain: TimeDelta,
     gaining_since: Instant,
-    /// How many of them have gained since then, and when the last of those came.
-    gainers: u32,
-    last_gain: Instant,
+    streak: Option<Streak>,
     /// How much longer it must keep level before a gain is news. A stall does not cure a fast clock.
     habit: TimeDelta,
+}
+
+/// Readings that have kept gaining. What was gained before them counts for nothing, so one step of
+/// the timestamps cannot make all later jitter suspect.
+struct Streak {
+    since: Instant,
+    /// Beyond what a fast clock would.
+    gain: TimeDelta,
+    /// The most that that has been, how many readings have raised it, and when the last of those came.
+    most_gain: TimeDelta,
+    gainers: u32,
+    last_gain: Instant,
+}
+
+impl Streak {
+    fn new(now: Instant) -> Self {
+        let (gain, most_gain, gainers) = Default::default();
+        Self { since: now, gain, most_gain, gainers, last_gain: now }
+    }
+
+    /// With one more reading, which has gained so much. `None` once it is over.
+    fn after(mut self, now: Instant, gain: TimeDelta) -> Option<Self> {
+        self.gain += gain;
+        if self.gain > self.most_gain {
+            (self.most_gain, self.gainers) = (self.gain, self.gainers.saturating_add(1));
+            self.last_gain = now;
+        }
+        (self.gain > TimeDelta::ZERO && now - self.last_gain < SUSPICION).then_some(self)
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.gainers >= SUSPECT_READINGS && self.gain >= SUSPECT_GAIN
+    }
 }
 
 impl OtherClock {
@@ -91,8 +122,7 @@ impl OtherClock {
             shown_drift: 0.0,
             gain: TimeDelta::ZERO,
             gaining_since: now,
-            gainers: 0,
-            last_gain: now,
+            streak: None,
             habit: TimeDelta::ZERO,
         }))
     }
@@ -124,7 +154,7 @@ impl OtherClock {
     /// While the readings keep gaining, nothing shows how old they are: our clock may have stood
     /// still while they piled up. They must then be dated no later than this, when that began.
     pub fn backlog_date(&self) -> Option<Instant> {
-        self.0.as_ref().filter(|it| it.is_backlog()).map(|it| it.gaining_since)
+        self.0.as_ref()?.backlog_date()
     }
 
     /// Whether the readings of a backlog are still coming.
@@ -161,7 +191,7 @@ impl Readings {
         let left = self.gain - elapsed.scaled(FAST_CLOCK);
         let has_settled = left <= TimeDelta::ZERO || (left..=self.gain).contains(&BACKLOG_GAIN);
         if has_settled {
-            (self.gaining_since, self.gainers) = (now, 0);
+            self.gaining_since = now;
             self.habit = (self.habit - elapsed.min(SETTLING)).max(TimeDelta::ZERO);
         }
         let gain = if has_settled { TimeDelta::ZERO } else { left } + early_by.min(LONGEST_STRIDE);
@@ -170,9 +200,8 @@ impl Readings {
         if self.gain >= BACKLOG_GAIN && !self.is_backlog() && now - self.gaining_since >= HABIT {
             self.habit = HABIT;
         }
-        if early_by > elapsed.scaled(FAST_CLOCK) {
-            (self.gainers, self.last_gain) = (self.gainers.saturating_add(1), now);
-        }
+        let stride = early_by.min(LONGEST_STRIDE) - elapsed.scaled(FAST_CLOCK);
+        self.streak = self.streak.take().unwrap_or(Streak::new(now)).after(now, stride);
         early_by >= LEAP || (self.is_backlog() && !was_backlog)
     }
 
@@ -199,12 +228,15 @@ impl Readings {
     }
 
     fn is_backlog(&self) -> bool {
+        self.backlog_date().is_some()
+    }
+
+    fn backlog_date(&self) -> Option<Instant> {
         let is_news =
             self.habit == TimeDelta::ZERO && self.gaining_since - self.first_came >= WARM_UP;
-        let is_suspect = self.gainers >= SUSPECT_READINGS
-            && self.gain >= SUSPECT_GAIN
-            && self.came - self.last_gain < SUSPICION;
-        (self.gain >= BACKLOG_GAIN || is_suspect) && is_news
+        let proven = (self.gain >= BACKLOG_GAIN).then_some(self.gaining_since);
+        let suspected = self.streak.as_ref().filter(|it| it.is_suspect()).map(|it| it.since);
+        proven.or(suspected).filter(|_| is_news)
     }
 }
 
@@ -335,6 +367,18 @@ mod tests {
                 19_000.. => assert_eq!(date, came),
                 _ => {}
             }
+        }
+    }
+
+    #[test]
+    fn a_step_of_the_timestamps_is_doubted_only_for_a_moment_though_frames_come_in_bursts() {
+        for step in [100, 260, 400] {
+            let arrival = |it: i64| match it {
+                ..6_000 => Some(it),
+                _ => (it >= 6_000 + step).then_some((it - step) / 120 * 120),
+            };
+            let ages = dates(30, arrival).into_iter().map(|(_, came, date)| came - date);
+            assert!(ages.max() < Some(600), "{step} ms");
         }
     }
 
