@@ -18,7 +18,7 @@ pub(super) struct Cutter {
     /// What the probe last said, and its [`Piece::tracks`].
     tracks: Option<(Description, u32)>,
     open: Option<Piece>,
-    /// Has the open piece's bytes.
+    /// Has the open piece's [`Probe::take_content`].
     hasher: Hasher,
     keyframe: Keyframe,
     /// No time has passed since it. A large picture fills several generations before its time is known.
@@ -36,7 +36,7 @@ struct Keyframe {
     date: Duration,
     /// Of what the open piece had before it.
     digest_before: u64,
-    /// Has the bytes from it on.
+    /// Has the content from it on.
     hasher: Hasher,
 }
 
@@ -70,7 +70,8 @@ impl Cutter {
         if self.tracks.as_ref().map(|(it, _)| it) != self.probe.description() {
             self.tracks = self.probe.description().map(|it| (it.clone(), fingerprint(it)));
         }
-        let ended = self.take_step(manifest.id, manifest.keyframe, (bytes, date), step);
+        let content = self.probe.take_content();
+        let ended = self.take_step(manifest.id, manifest.keyframe, (&content, date), step);
         if let (Some(piece), Some((description, tracks))) = (&mut self.open, &self.tracks) {
             let bits = description.captions.iter().zip(0..);
             (piece.tracks, piece.captions) =
@@ -85,7 +86,7 @@ impl Cutter {
         &mut self,
         id: GenerationId,
         keyframe: bool,
-        (bytes, date): (&[u8], Duration),
+        (content, date): (&[u8], Duration),
         step: Step,
     ) -> Option<Piece> {
         self.has_just_broken = step.is_break;
@@ -112,9 +113,9 @@ impl Cutter {
         piece.seqs.end = id.seq + 1;
         piece.duration += step.duration;
         (piece.bytes, piece.frames) = (piece.bytes + step.bytes, piece.frames + step.frames);
-        self.hasher.update(bytes);
+        self.hasher.update(content);
         if self.is_at_keyframe {
-            self.keyframe.hasher.update(bytes);
+            self.keyframe.hasher.update(content);
         }
         self.is_at_keyframe &= step.duration.is_zero();
         ended

@@ -41,7 +41,7 @@ pub(super) struct Piece {
     /// The last keyframe that is no later than its start.
     pub keyframe: u32,
     pub seqs: Range<u32>,
-    /// Of its generations' bytes.
+    /// Of what its generations have but for subtitles.
     pub digest: u64,
     /// Since 1970.
     pub date: Duration,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hyper::body::Bytes;
 use parking_lot::Mutex;
-use swarmcast_media::hls::{Selection, Silence, Source};
+use swarmcast_media::hls::{Probe, Selection, Silence, Source};
 use swarmcast_proto::{Epoch, Generation, GenerationId};
 use tokio::sync::OnceCell;
 
@@ -160,7 +160,7 @@ impl Recipe {
         let (lead_in, body) = generations.split_at((self.seqs.start - self.keyframe) as usize);
         let joined =
             |some: &[Generation]| Vec::from_iter(some.iter().map(Generation::bytes)).concat();
-        self.proof.holds_for(body).then_some(())?;
+        self.proof.holds_for(lead_in, body).then_some(())?;
         let mut source = Source { lead_in: joined(lead_in), body: joined(body) };
         if self.is_cut_short {
             source.drop_unfinished();
@@ -177,16 +177,21 @@ impl Recipe {
 }
 
 impl Proof {
-    fn holds_for(&self, generations: &[Generation]) -> bool {
-        let mut rest = generations.iter();
-        match self {
-            Self::Term(term) => rest.next_back().is_some_and(|it| it.manifest().term() == *term),
-            Self::Digests(pieces) => pieces.iter().all(|&(count, signed)| {
-                let mut hasher = blake3::Hasher::new();
-                rest.by_ref().take(count).for_each(|it| _ = hasher.update(it.bytes()));
-                digest(&hasher) == signed
-            }),
-        }
+    fn holds_for(&self, lead_in: &[Generation], body: &[Generation]) -> bool {
+        let pieces = match self {
+            Self::Term(term) => return body.last().is_some_and(|it| it.manifest().term() == *term),
+            Self::Digests(pieces) => pieces,
+        };
+        let (mut probe, mut rest) = (Probe::default(), body.iter());
+        lead_in.iter().for_each(|it| _ = probe.push(it.bytes(), it.manifest().keyframe));
+        pieces.iter().all(|&(count, signed)| {
+            let mut hasher = blake3::Hasher::new();
+            for generation in rest.by_ref().take(count) {
+                probe.push(generation.bytes(), generation.manifest().keyframe);
+                hasher.update(&probe.take_content());
+            }
+            digest(&hasher) == signed
+        })
     }
 }
 

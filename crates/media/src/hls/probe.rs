@@ -73,12 +73,14 @@ pub struct Probe {
     has_sound: Option<bool>,
     /// `None` until a keyframe, and for a stream that cannot be MPEG-TS.
     description: Option<Description>,
+    content: Vec<u8>,
 }
 
 impl Probe {
     /// Takes every generation, in order.
     pub fn push(&mut self, bytes: &[u8], keyframe: bool) -> Step {
         let had_sound = self.has_sound;
+        self.content.clear();
         let step = match self.assembler.push_bytes(bytes, keyframe, true) {
             Some(Container::Ts) => self.push_packets(bytes, keyframe),
             Some(Container::Mp4) => self.take_chunks(),
@@ -92,7 +94,14 @@ impl Probe {
         self.description.as_ref()
     }
 
+    /// What the last generation has added that segments of picture and sound are made from. It leaves out
+    /// subtitles, which each origin may have timed by their arrival, so two with one feed have the same.
+    pub fn take_content(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.content)
+    }
+
     fn push_packets(&mut self, bytes: &[u8], keyframe: bool) -> Step {
+        self.content.extend(bytes);
         let mut step = Step { is_break: self.place.take().is_some(), ..Step::default() };
         for packet in bytes.as_chunks().0.iter().map(Packet) {
             match self.pcr.push(packet) {
@@ -115,6 +124,11 @@ impl Probe {
         let mut step = Step::default();
         while let Some(placed) = self.assembler.next_chunk() {
             let (chunk, init, offset) = (&placed.chunk, placed.init, placed.offset);
+            self.content.extend(if chunk.keyframe { &init.bytes[..] } else { &[] });
+            for event in chunk.events().filter(|it| it.scheme != TimedEvent::WEBVTT) {
+                self.content.extend(event.to_box(event.time));
+            }
+            self.content.extend(&chunk.bytes);
             // While a picture stands still, the sound keeps the time.
             if let Some(span) = chunk.span(Kind::Video).or(chunk.span(Kind::Audio)) {
                 let before = self.place.filter(|&(earlier_offset, _)| earlier_offset == offset);

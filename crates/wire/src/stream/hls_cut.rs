@@ -25,7 +25,7 @@ wire_struct! {
         pub count: u16,
         /// The last keyframe is so many generations before the first.
         pub lead_in: u16,
-        /// How BLAKE3 of their bytes begins.
+        /// How BLAKE3 of their video begins, which leaves out subtitles.
         pub digest: u64,
         /// The link of its rendition's piece before it, or 0.
         pub previous: u64,
