@@ -37,6 +37,7 @@ The winner of a meeting likewise jumps if its log turns out to have higher numbe
 **What is left** is a lone origin's disk that is rolled back in place, with its inodes and within one boot. Its files are then exactly those of an origin that was killed at that moment, so no rule that reads them can tell the two apart.
 A note in `/dev/shm` could, but a container loses that at each restart, and so do our units, which have `DynamicUser`. To jump at every restart would stall every plain player, and take its window, for a fault that needs a snapshot.
 The new run's video is later than any that was played. So a player that goes on by number repeats nothing, but waits for as long as the snapshot was old, and skips that much.
+[Journal 5000](5000-a-disk-that-is-rolled-back.md) later closed this.
 
 ## The past before a jump
 

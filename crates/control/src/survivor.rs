@@ -10,16 +10,12 @@ use std::os::unix::fs::symlink;
 use std::os::windows::fs::symlink_file as symlink;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{env, fs, io};
+use std::{fs, io};
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use swarmcast_store::Seal;
 use swarmcast_store::durable::{self, LoadError, Readers};
-
-/// systemd empties `/dev/shm` of a service's files when it stops, and gives it this folder instead.
-const FOLDER_VARIABLE: &str = "RUNTIME_DIRECTORY";
-const SHARED_MEMORY: &str = "/dev/shm";
 
 pub struct SurvivorCopy<T> {
     /// Where a run looks, which may know only its folder and its token. It is a link to `own`.
@@ -33,8 +29,7 @@ pub struct SurvivorCopy<T> {
 impl<T: Serialize + DeserializeOwned> SurvivorCopy<T> {
     /// For the server that has this `data` folder and this `token`.
     pub fn of(data: &Path, token: &str) -> Self {
-        let memory = env::var_os(FOLDER_VARIABLE).unwrap_or(SHARED_MEMORY.into());
-        Self::kept_in(memory.as_ref(), data, token)
+        Self::kept_in(&durable::memory_folder(), data, token)
     }
 
     pub fn kept_in(folder: &Path, data: &Path, token: &str) -> Self {

@@ -211,6 +211,11 @@ impl Secret {
         hasher
     }
 
+    /// A name that only we can work out from this `text`.
+    pub fn file_name(&self, text: &str) -> String {
+        self.hash("file", []).update(text.as_bytes()).finalize().to_hex()[..32].into()
+    }
+
     /// For what one origin asks the other.
     pub fn seal(&self) -> Seal {
         Seal(self.hash("seal", []).finalize().into())

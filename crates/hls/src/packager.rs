@@ -7,10 +7,11 @@ use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::hls_fields::HLS_CUT;
 use swarmcast_proto::{Generation, MAX_RENDITIONS, Origin, Rate};
 
+use super::Hls;
 use super::authority::HlsAuthority;
 use super::standing::{Partner, Standing};
+use super::witness::Witness;
 use super::writer::Writer;
-use super::{Hls, witness};
 use crate::clock;
 use crate::log::Past;
 
@@ -32,15 +33,16 @@ impl HlsPackager {
     /// Joins `hls` to the origin that `driver` runs.
     pub fn start(hls: Hls, driver: &mut Driver<Origin, WebRtc>) -> Self {
         let shared = &hls.0;
-        let witness = shared.pair.is_none().then(|| shared.state.folder.join(witness::FILE));
+        let witness =
+            shared.pair.is_none().then(|| Witness::of(&shared.state.folder, &shared.state.secret));
         let mut standing = Standing::default();
         (standing.is_on_air, standing.witnessed) =
-            (true, witness.as_deref().and_then(witness::read));
+            (true, witness.as_ref().and_then(Witness::last_number));
         *shared.state.standing.lock() = standing;
         driver.role_mut().set_hls_cutter(Box::new(Writer::new(shared.state.clone())));
         shared.admission.open(shared.authority.admission, driver.socket_mut().beneath().waker());
         *shared.lessor.egress.lock() = Some(driver.socket_mut().egress().clone());
-        let (rates, witness) = (Default::default(), witness.map(witness::start));
+        let (rates, witness) = (Default::default(), witness.map(Witness::start));
         Self { hls, rates, witness, has_ended: false, terms_expire_s: 0 }
     }
 

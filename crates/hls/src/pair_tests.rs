@@ -14,6 +14,7 @@ use tempfile::TempDir;
 
 use super::standing::Partner;
 use super::tests::segments;
+use super::witness::Witness;
 use super::writer::Writer;
 use super::*;
 use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log, Past};
@@ -324,11 +325,16 @@ fn a_plain_cache_that_turns_between_parted_origins_is_given_no_number_again() {
 }
 
 #[test]
-#[should_panic = "known issue"]
+#[cfg(target_os = "linux")]
 fn a_disk_that_is_rolled_back_in_place_gives_no_number_again() {
     let first = first_origin(0..130);
     let mut old = Origin::on_disk(&first.logged[..50], 1);
-    old.hls.0.state.standing.lock().witnessed = old.listed().keys().max().map(|&it| it as u64);
+    let [then, latest] = [&old, &first].map(|it| it.listed().into_keys().max().unwrap() as u64);
+    let witness = Witness::of(old.folder.path(), &old.hls.0.state.secret);
+    witness.note(latest);
+    // The very file that it had then, as a snapshot gives back.
+    witness::write(&old.folder.path().join(witness::FILE), then).unwrap();
+    old.hls.0.state.standing.lock().witnessed = witness.last_number();
     old.send(140..290);
     let (had, listed) = (first.listed(), old.listed_plainly());
     let last = had.keys().max().unwrap();
@@ -337,7 +343,7 @@ fn a_disk_that_is_rolled_back_in_place_gives_no_number_again() {
         later.is_sorted() && later[0] >= 140,
         "a player that goes on by number gets nothing twice"
     );
-    assert!(!gives_a_number_again(&had, &listed), "known issue");
+    assert!(!gives_a_number_again(&had, &listed));
 }
 
 #[test]

@@ -25,6 +25,12 @@ pub enum LoadError {
     Failing(PathBuf, io::Error),
 }
 
+/// For files that are to outlast this process, but not the machine's memory. systemd empties `/dev/shm`
+/// of a service's files when it stops, and gives it another folder instead.
+pub fn memory_folder() -> PathBuf {
+    std::env::var_os("RUNTIME_DIRECTORY").map_or("/dev/shm".into(), PathBuf::from)
+}
+
 /// What `parse` makes of the file at `path`, or `None` if there is no such file.
 pub fn load<T>(
     path: &Path,
