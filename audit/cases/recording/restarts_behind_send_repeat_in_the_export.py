@@ -1,6 +1,6 @@
 """One encoder feeds a pair through `swarmcast send`, which sends again what an origin has missed. Either folder must
-export one file with each picture once (P433). `restarted`: both origins are killed and started again. `cut`: the links
-to both are down for 14 s. Control: only one origin is restarted."""
+export one file with each picture once, and name no loss (P433). `restarted`: both origins are killed and started again.
+`cut`: the links to both are down for 14 s. Control: only one origin is restarted."""
 
 import glob
 import os
@@ -51,7 +51,7 @@ def trial(name: str) -> bool:
         said = BOX.run("export", site.data(it), "--output", f"{name}{it}.ts", text=True).stderr
         files = [frames_in(Path(file).read_bytes()) for file in sorted(glob.glob(path(f"{name}{it}*.ts")), key=len)]
         print(name, it, [spans(frames) for frames in files], said.strip())
-        is_wrong |= files != [list(range(SECONDS * FPS))]
+        is_wrong |= files != [list(range(SECONDS * FPS))] or "not recorded" in said
     return is_wrong
 
 

@@ -121,6 +121,10 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
             plan
         }
     };
+    let mut joints = plan.files.iter().flat_map(|it| it.windows(2));
+    if !spares.is_empty() && joints.any(|it| it[0].lead_of(&it[1]).is_none()) {
+        say(UNLIKE_DELAYS);
+    }
     let fills = spares.into_iter().map(|it| Ok((it.beside_holes(&plan, choice)?, it)));
     job.finish(fills.collect::<Result<_>>()?)
 }
@@ -131,6 +135,8 @@ fn say(note: &str) {
 }
 
 const SHORT: &str = "the export is written, but lacks some of what was saved; keep the data folder";
+const UNLIKE_DELAYS: &str = "If the origin could not tell the delay of an encoder that took over, both are \
+    kept, and a moment may come twice there.";
 const ONE_STREAM: &str = "some of the video needs a file of its own; name a file with --output";
 
 /// What a file has, and anything more to say of it.

@@ -37,8 +37,12 @@ pub fn prompt_spans(groups: &[Group]) -> Vec<Range<Instant>> {
 fn played(groups: &[Group], nth: usize) -> TimeDelta {
     let group = &groups[nth];
     let before = groups[..nth].last().filter(|it| it.runs_into(group) && it.frames > 1);
-    let rate = |it: &Group| it.length.scaled(f64::from(group.frames) / f64::from(it.frames));
-    before.filter(|_| group.frames > 0).map_or(group.length, rate).min(group.length)
+    let Some(before) = before.filter(|_| group.frames > 0) else { return group.length };
+    let share = f64::from(group.frames) / f64::from(before.frames);
+    // Sound that lags moves time from one group's length to another's, which a gap after it must not gain.
+    let step = before.step_to(group).filter(|_| !group.is_closed && !before.has_jump);
+    let by_timestamps = step.map(|it| it.scaled(share)).filter(|&it| it < group.length + JITTER);
+    by_timestamps.unwrap_or(before.length.scaled(share).min(group.length))
 }
 
 /// The times at which the `groups` may lack something, but for before the first and after the last.
@@ -78,6 +82,7 @@ pub fn describe_breaks(groups: &[Group]) -> impl Iterator<Item = String> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::holes::open_holes;
     use super::super::join::tests::{take, with_encoders_timestamps};
     use super::*;
 
@@ -92,10 +97,37 @@ mod tests {
     }
 
     #[test]
+    fn sound_that_lags_does_not_lengthen_a_gap() {
+        let groups = [take(0, 0..6, 0, |it| it), take(0, 8..30, 0, |it| it)].concat();
+        let mut groups = with_encoders_timestamps(groups);
+        groups[4].length += TimeDelta::millis(400);
+        groups[5].length = TimeDelta::millis(600);
+        assert!(describe_breaks(&groups).eq(["Before 16 s, 5.0 s was not recorded."]));
+    }
+
+    #[test]
     fn an_end_that_was_held_up_does_not_hide_the_gap_after_it() {
         let mut groups = [take(0, 0..6, 0, |it| it), take(0, 10..20, 0, |it| it)].concat();
         groups[5].start += TimeDelta::secs(8);
         groups[5].end += TimeDelta::secs(8);
         assert!(describe_breaks(&groups).eq(["Before 11 s, about 9.0 s was not recorded."]));
+    }
+
+    #[test]
+    fn a_backlog_that_breaks_off_has_its_gap_at_its_end_and_a_lost_source_at_its_wait() {
+        let wait = TimeDelta::secs(12);
+        let breaks = |is_backlog: bool| {
+            let mut groups = [take(0, 0..8, 0, |it| it), take(0, 16..30, 0, |it| it)].concat();
+            let resumed = groups[4].end + wait;
+            (groups[4].longest_wait, groups[4].end) = ((groups[4].end, wait), resumed);
+            for it in &mut groups[5..8] {
+                (it.start, it.end) =
+                    if is_backlog { (resumed, resumed) } else { (it.start + wait, it.end + wait) };
+            }
+            open_holes(&mut groups);
+            Vec::from_iter(describe_breaks(&groups))
+        };
+        assert_eq!(breaks(true), ["Before 15 s, about 17.0 s was not recorded."]);
+        assert_eq!(breaks(false)[0], "Before 10 s, about 12.0 s was not recorded.");
     }
 }

@@ -11,6 +11,8 @@ const LEAST_HOLE: TimeDelta = TimeDelta::secs(1);
 const LEAST_JUMP_TICKS: i64 = 90_000;
 /// Video that was only held up has made up half of its delay within this many groups.
 const GROUPS_TO_CATCH_UP: usize = 30;
+/// Or its take has ended while it was still doing so, which shows within this many of the last.
+const GROUPS_TO_GAIN: usize = 3;
 
 /// Follows the timestamps of a folder's pictures.
 #[derive(Default)]
@@ -34,18 +36,28 @@ pub fn open_holes(groups: &mut [Group]) {
     for nth in 0..groups.len() {
         let (group, later) = groups[nth..].split_first_mut().expect("it is that long");
         let (since, wait) = group.longest_wait;
-        let same_take = later.iter().take_while(|it| it.id.take == group.id.take);
-        let mut played = group.length;
-        let mut delays = same_take.take(GROUPS_TO_CATCH_UP).map(|it| {
-            played += it.length;
-            it.end - group.start - played
-        });
         if group.is_saved()
             && group.is_closed
             && wait > LEAST_HOLE
-            && (group.has_jump || delays.all(|it| it + it > wait))
+            && (group.has_jump || !was_held_up(group, later))
         {
             (group.end, group.is_closed) = (since, false);
         }
     }
+}
+
+/// Whether what follows the longest wait in `group` is a backlog. If one is cut short, the loss is at its end.
+fn was_held_up(group: &Group, later: &[Group]) -> bool {
+    let (_, wait) = group.longest_wait;
+    let same_take = later.iter().take_while(|it| it.id.take == group.id.take);
+    let mut played = group.length;
+    let delays = same_take.take(GROUPS_TO_CATCH_UP).map(|it| {
+        played += it.length;
+        it.end - group.start - played
+    });
+    let delays = Vec::from_iter(std::iter::once(wait).chain(delays));
+    let last = delays.len() - 1;
+    let last_gain = delays[last.saturating_sub(GROUPS_TO_GAIN)] - delays[last];
+    delays.iter().any(|&it| it + it <= wait)
+        || (last < GROUPS_TO_CATCH_UP && last_gain > LEAST_HOLE)
 }

@@ -224,9 +224,9 @@ impl Group {
         self.id.take.is_of_same_source(other.id.take)
     }
 
-    /// Whether the `next` in its folder is of the same take, with no other run's group between them.
+    /// Whether the `next` in its folder is of the same stream, with no other run's group between them.
     pub fn is_next_in_story(&self, next: &Self) -> bool {
-        self.id.take == next.id.take && next.place <= self.place + 1
+        self.lead_of(next).is_some() && next.place <= self.place + 1
     }
 
     /// If the `next` group is known to be of the same stream: how many ticks ahead its clock is.

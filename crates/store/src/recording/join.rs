@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use swarmcast_proto::TimeDelta;
 
+use super::gaps::prompt_spans;
 use super::index::{Group, subset};
 use super::twins::{MAX_LAG, align};
 
@@ -15,6 +16,8 @@ use super::twins::{MAX_LAG, align};
 const OVERRUN: TimeDelta = TimeDelta::millis(400);
 /// A group's length and its timestamps agree within this.
 const ROUNDING: TimeDelta = TimeDelta::millis(100);
+/// The promptest arrivals of two streams at one origin are this nearly as late.
+const JITTER: TimeDelta = TimeDelta::millis(300);
 
 /// The groups to export, with their times on the first origin's clock if the two share any keyframe.
 pub struct Joined {
@@ -36,9 +39,31 @@ pub fn join([first, second]: [&mut [Group]; 2], leader: usize) -> Joined {
     }
     let (mut main, mut done, mut unbroken) = (Vec::<Group>::new(), (0, 0), [false; 2]);
     let mut copies_left_out = BTreeSet::new();
+    let dates = [prompt_spans(first), prompt_spans(second)];
+    // The last twins, the side whose copy was taken, and that copy's length.
+    let mut last_twins = None::<([usize; 2], usize, TimeDelta)>;
     for (nth, &(ours, theirs)) in twins.iter().enumerate() {
         let sides = [&first[done.0..ours], &second[done.1..theirs]];
-        main.extend(Interval { sides, unbroken, ends_at_twin: true, is_tied: true }.fill(leader));
+        let between = Interval { sides, unbroken, ends_at_twin: true, is_tied: true }.fill(leader);
+        // Two origins may have changed encoder at different moments. The old one's video from the later
+        // and the new one's from the earlier then last longer than the time that either origin took.
+        let overlaps = |&(places, side, length): &([usize; 2], usize, TimeDelta)| {
+            let took =
+                |side: usize, end: usize| dates[side][end].start - dates[side][places[side]].start;
+            let lasts = |groups: &[Group]| groups.iter().fold(length, |sum, it| sum + it.length);
+            let room = took(0, ours).max(took(1, theirs)).max(lasts(sides[side]));
+            let other_end = sides[1 - side].last().map(|it| (it.folder, it.id));
+            !unbroken_through(unbroken[1 - side], sides[1 - side])
+                && between.iter().any(|it| Some((it.folder, it.id)) == other_end)
+                && lasts(&between) > room + JITTER
+        };
+        main.extend(
+            last_twins
+                .filter(overlaps)
+                .map_or(&between[..], |(_, side, _)| sides[side])
+                .iter()
+                .cloned(),
+        );
         let mut copies = [&first[ours], &second[theirs]];
         unbroken = copies.map(|it| it.is_closed);
         let end_alike = twins.get(nth + 1) == Some(&(ours + 1, theirs + 1));
@@ -50,6 +75,8 @@ pub fn join([first, second]: [&mut [Group]; 2], leader: usize) -> Joined {
         }
         let [best, other] = copies;
         copies_left_out.extend(best.holds(other).then_some((other.folder, other.id)));
+        last_twins =
+            Some(([ours, theirs], usize::from(std::ptr::eq(best, &second[theirs])), best.length));
         main.push(best.clone());
         done = (ours + 1, theirs + 1);
     }
@@ -91,9 +118,7 @@ impl<'a> Interval<'a> {
     /// The groups whose order is sure.
     fn fill(&self, leader: usize) -> Vec<Group> {
         let spans = |&side: &usize| {
-            self.ends_at_twin
-                && self.unbroken[side]
-                && self.sides[side].iter().all(|it| it.is_closed)
+            self.ends_at_twin && unbroken_through(self.unbroken[side], self.sides[side])
         };
         if let Some(side) = (0..2).filter(spans).max_by_key(|&it| self.sides[it].len()) {
             // What the other has here, such as its backup encoder, is of the same moments.
@@ -160,6 +185,11 @@ impl<'a> Interval<'a> {
             _ => false,
         }
     }
+}
+
+/// Whether nothing is missing from a shared keyframe to the end of the `groups` that follow its group.
+fn unbroken_through(has_whole_twin: bool, groups: &[Group]) -> bool {
+    has_whole_twin && groups.iter().all(|it| it.is_closed)
 }
 
 /// Which of two copies has more of their group. They `end_alike` if the same keyframe follows both.

@@ -34,8 +34,8 @@ pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
             *earlier = nth;
             continue;
         }
-        let twin = (groups[*earlier].id.take, 0);
-        groups[nth].twins.push(twin);
+        let twins = [&groups[*earlier].twins[..], &[(groups[*earlier].id.take, 0)]].concat();
+        groups[nth].twins.extend(twins);
         let is_better = wholeness(&groups[nth]) > wholeness(&groups[*earlier]);
         let worse = if is_better { std::mem::replace(earlier, nth) } else { nth };
         spare.push(groups[worse].id);
@@ -46,8 +46,12 @@ pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
 
 #[cfg(test)]
 mod tests {
+    use crate::log::Logs;
+
+    use super::super::gaps::describe_breaks;
     use super::super::join::join;
     use super::super::join::tests::{take, with_encoders_timestamps};
+    use super::super::story::keep_storyline;
     use super::*;
 
     #[test]
@@ -72,5 +76,21 @@ mod tests {
             joined.main.iter().map(|it| it.id.nth).eq(0..40) && joined.apart.concat().is_empty()
         );
         assert!(joined.main.windows(2).all(|it| it[0].runs_into(&it[1])));
+    }
+
+    #[test]
+    fn a_feed_that_was_sent_again_has_no_break_even_if_that_broke_off_too() {
+        for sessions in [&[0..7, 5..20][..], &[0..7, 5..7, 5..20]] {
+            let mut takes =
+                Vec::from_iter(sessions.iter().map(|it| take(0, it.clone(), 0, |it| it)));
+            for (nth, groups) in takes.iter_mut().enumerate() {
+                let take = Take::Saved { session: nth as u64, gaps: 0, is_carried: false };
+                groups.iter_mut().for_each(|it| (it.id.take, it.bytes) = (take, nth));
+            }
+            let mut lists = [without_resends(with_encoders_timestamps(takes.concat()))];
+            keep_storyline(&mut lists, Logs::default());
+            assert!(lists[0].iter().map(|it| it.id.nth).eq(0..20));
+            assert_eq!(Vec::from_iter(describe_breaks(&lists[0])), [""; 0]);
+        }
     }
 }

@@ -90,6 +90,20 @@ fn origins_that_die_in_turn_leave_the_whole_match_whatever_their_clocks_say() {
 }
 
 #[test]
+fn origins_that_return_to_the_main_encoder_at_different_keyframes_repeat_nothing() {
+    // The backup's groups begin a second before the main encoder's, whose numbers are 100 higher.
+    let returning = |folder: usize, at: u32| {
+        let mut main = take(folder, at..30, 1_000, |it| it + 100);
+        main.iter_mut().for_each(|it| it.id.nth += 100);
+        [take(folder, 0..at + 1, 0, |it| it), main].concat()
+    };
+    for (first, second) in [(10, 11), (11, 10), (10, 14), (14, 10)] {
+        let (files, later) = (files(returning(0, first), returning(1, second)), first.max(second));
+        assert_numbers(&files, &[&[0..later + 1, 100 + later..130], &[110..100 + later]]);
+    }
+}
+
+#[test]
 fn a_still_scene_or_a_loop_is_neither_shortened_nor_repeated() {
     let pictures: [fn(u32) -> u32; 3] = [|it| it % 2, |it| it % 8, |it| it % 30];
     for picture in pictures {
