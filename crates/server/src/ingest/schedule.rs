@@ -126,6 +126,14 @@ impl Schedule {
     /// Notes a `file` of subtitles for live video. Returns how far in it is, if a broadcast was cut short just now.
     pub fn add_subtitles(&mut self, file: &Metadata) -> TimeDelta {
         self.earlier.retain(|_, it| it.elapsed() - TimeDelta::millis(it.limit_ms) < LONGEST_OUTAGE);
+        // The limit is ahead of the truth, and a cue that is early is as wrong as one that is late.
+        // So it counts only if the wall clock has fallen behind what had surely been played.
+        if let Some(began) = self.earlier.get_mut(&identity(file)) {
+            let by_wall = Start::at(clock::now()).unix_ms.saturating_sub(began.unix_ms);
+            if by_wall.saturating_add(LEAD.as_millis()) >= began.limit_ms {
+                began.limit_ms = 0;
+            }
+        }
         self.add(SUBTITLES, file)
     }
 
@@ -207,6 +215,20 @@ mod tests {
         let mut start = Start::at(clock::now() - TimeDelta::secs(601));
         start.unix_ms += 3_600_000;
         assert_eq!(start.elapsed().as_millis() / 60_000, 10);
+    }
+
+    #[test]
+    fn subtitles_go_on_in_time_after_a_quick_reboot_unless_the_clock_has_gone_back() {
+        let file = tempfile::tempfile().unwrap().metadata().unwrap();
+        let position_s = |set_back_ms: i64| {
+            let mut start = Start::at(clock::now() - TimeDelta::secs(60));
+            (start.boot, start.limit_ms) = ("another".into(), 67_000);
+            start.unix_ms += set_back_ms;
+            let mut schedule = Schedule::default();
+            schedule.earlier.insert(identity(&file), start);
+            (schedule.add_subtitles(&file).as_millis() + 500) / 1_000
+        };
+        assert_eq!([0, 3_600_000].map(position_s), [60, 67]);
     }
 
     #[test]
