@@ -326,7 +326,7 @@ impl Server {
         let origin = self.driver.role();
         let partner = self.partner.as_ref().map(|it| PartnerSnapshot {
             name: it.name().into(),
-            has_input: origin.partner_has_input(clock::now()),
+            has_input: self.pipeline.partner_has_input(origin),
             is_heard: origin.hears_partner(clock::now()),
             copy: origin.copier().map(CopyStatus::of).unwrap_or_default(),
             kept_of_edge: origin.edge_kept_for_partner().unwrap_or_default(),

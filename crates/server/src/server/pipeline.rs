@@ -10,7 +10,7 @@ use super::backlog::{Backlog, Polled};
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
 use crate::gateway::{HlsPackager, Objects};
 use crate::ingest::{LadderSequel, LogLag, Schedule};
-use crate::log::{DiskWatch, LogError};
+use crate::log::{DiskWatch, LogError, Past};
 use crate::rewind::Rewind;
 use crate::{Ingest, IngestError, Input, Progress, Recorder, clock};
 
@@ -42,6 +42,8 @@ pub struct Pipeline {
     arrivals: Arrivals,
     /// Those of null packets, which are kept apart.
     padding: Arrivals,
+    /// Those of the other origin's generations.
+    followed: Arrivals,
 }
 
 impl Pipeline {
@@ -72,6 +74,7 @@ impl Pipeline {
             read_bytes: 0,
             padding: Arrivals::default(),
             arrivals: Arrivals::default(),
+            followed: Arrivals::default(),
         }
     }
 
@@ -231,6 +234,7 @@ impl Pipeline {
                 ingest.note_logged(generation.bytes());
                 self.ladder_sequel.iter_mut().for_each(|it| it.note_logged(generation));
                 if is_following {
+                    self.followed.note(clock::now());
                     self.log_lag.note_logged(clock::now(), generation);
                     let manifest = generation.manifest();
                     if manifest.keyframe && manifest.id.epoch.rendition == 0 {
@@ -301,6 +305,15 @@ impl Pipeline {
                 declared.is_outrun = origin.outruns_declared_rate(rendition);
             }
         }
+    }
+
+    /// Whether video is reaching the other origin. Its own word is for takeovers, so it outlasts its
+    /// encoder by twice any recent pause. The generations that it sends us show the end sooner.
+    pub(super) fn partner_has_input(&self, origin: &Origin) -> bool {
+        let now = clock::now();
+        let is_following = origin.is_partner_broadcasting()
+            && origin.copier().is_some_and(|it| it.past(now) != Past::Behind);
+        origin.partner_has_input(now) && (!is_following || self.followed.is_flowing(now))
     }
 
     pub(super) fn snapshot(&self, origin: &Origin) -> PipelineSnapshot {

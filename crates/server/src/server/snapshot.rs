@@ -59,7 +59,7 @@ pub struct PartnerSnapshot {
     pub is_heard: bool,
     /// While the two do not hear each other: how much of the edge's budget is left to it.
     pub kept_of_edge: Rate,
-    /// They say that it has a feed.
+    /// It has a feed.
     pub has_input: bool,
     /// How the two folders stand.
     pub copy: CopyStatus,
