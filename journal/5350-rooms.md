@@ -13,14 +13,14 @@ The plan named three new crates: `store`, `hls` and `control`. The imports asked
 | What stood in the way | Options | Chosen |
 |---|---|---|
 | `export` and the servers need typed values, output files and the status line, and so does the viewer, which must build on Windows | Copy them; leave the commands' words in `cli` behind callbacks; a crate below all | A crate, `terminal`. `export` says most of what it has to say in the middle of its work, so callbacks would have been a rewrite, not a move. |
-| `serve` runs what `origin` does | Move only `serve` and the bill; move every server's command | All of them. `serve` imported 19 things from `origin`. So `control` holds clap's structs for its commands, and `cli` lost nearly all its `cfg(unix)`. |
+| `serve` runs what `origin` does | Move only `serve` and the bill; move every server's command | All of them. `serve` had 19 imports from `origin`. So `control` holds clap's structs for its commands, and `cli` lost nearly all its `cfg(unix)`. |
 | HLS and the gateway share refusals, a pool of threads and a certificate | Export those from `hls`; a crate of 200 lines | The crate, `http`. Otherwise the gateway would ask HLS how to write a 404. |
 | HLS reads old video, which reads the log | `rewind` in `server`, `hls` or `store` | `store`, the only place below both of its users |
 | A running server parses its command line again, and only `cli` knows all commands | A second parser; a function that `cli` passes down | The function |
 
 Inside each crate, the old `crate::log` and the like still resolve, through one `use` at its root. So the moves changed few lines, and git follows them.
 
-`scripts/layers.py` found circles of imports in nine crates that it had not checked. The worst is `media`, where 47 files form one. It names those that are left, and refuses any other.
+`scripts/layers.py` found circles of imports in nine crates that it had not checked. The worst is `media`, where 51 files form one. It names those that are left, and refuses any other.
 
 The viewer's HLS segmenter in `node` stays apart from `hls`, which needs the log. The copiers of the catalogue, the withdrawals and the bills are still three.
 
