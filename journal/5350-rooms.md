@@ -1,6 +1,6 @@
 # 5350. Crates that show the design, and a shorter manual
 
-`cli` had become a second server, with the exporter, the bill and `serve` in it. HLS was two thirds of the gateway. The documents had about 80,000 words outside the specification and the list of bugs.
+`cli` had become a second server, with the exporter, the bill and `serve` in it. HLS was two thirds of the gateway. The documents had 70,500 words outside the specification and the list of bugs.
 
 ## The crates
 
@@ -26,14 +26,14 @@ The viewer's HLS segmenter in `node` stays apart from `hls`, which needs the log
 
 ## The manual
 
-The plan was 30,000 words, with every reason, limit, format and step kept. Those two conflict. About a fifth of the old text was history or said twice, and could simply go. Most of the rest was true, but of cases that few will meet.
+The plan was 30,000 words, with every reason, limit, format and step kept. Those two conflict. A quarter of the old text was history or said twice, and could go. Most of the rest was true, but of cases that few will meet.
 
 | Option | Why not, or why |
 |---|---|
 | Cut to 30,000 in all | It drops rules that are known only from those pages, such as when `export` keeps both copies. |
 | Move those rules into the specification | That binds other implementations, and they are only ours. |
-| **A manual to read, and a reference to look up** | Chosen. The manual is within the plan. `docs/reference` and the pages of the lab's tools are not in that count, and are no shorter for having moved. |
+| **A manual to read, and a reference to look up** | Chosen. The manual has about 28,000 words. `docs/reference` has 15,000 more, and the pages of the lab's tools 11,000. **So in all there are about 54,000,** which misses the plan. |
 
-The index of mechanisms went: each file explains itself, and the journal's index has their entries. [Older results](5351-results-up-to-0.6.md) are kept here.
+Those counts leave out links' addresses and tables' bars. The index of mechanisms went: each file explains itself, and the journal's index has their entries. [Older results](5351-results-up-to-0.6.md) are kept here.
 
 The guide had been followed once, by hand. It now goes on to HLS and a tracker, and a case runs its commands as written, on four machines made of namespaces.

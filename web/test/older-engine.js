@@ -1,5 +1,5 @@
 // `node older-engine.js BINDING PYTHON`: one more Qt WebEngine, such as a PySide from PyPI.
-// Those have no H.264, so the stream is VP9. docs/viewer/devices.md says which Chromium each has.
+// Those have no H.264, so the stream is VP9. docs/contributor/browsers.md says which Chromium each has.
 
 import assert from "node:assert/strict";
 import { existsSync, writeFileSync } from "node:fs";
