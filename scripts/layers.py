@@ -47,13 +47,10 @@ LAYERS = {
 
 # The top-level modules whose files still import each other in a circle. "*" is a whole crate. Add none.
 TANGLED = {
-    "cli": "check watch",
     "client": "builder client off_air session stats worker",
     "codec": "kernel",
-    "control": "bill origin serve",
     "fuzz": "neighbour",
     "lab": "emulation report rig scenario sim source",
-    "loader": "loader stay",
     "media": "*",
     "store": "recording",
 }

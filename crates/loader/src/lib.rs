@@ -16,9 +16,11 @@ mod stay;
 mod store;
 #[cfg(test)]
 mod tests;
+mod totals;
 
-pub use self::loader::{LoadId, Loader, Options, RangeFailure, Step, Totals};
+pub use self::loader::{LoadId, Loader, Options, RangeFailure, Step};
 pub use self::meter::Timing;
 pub use self::mirrors::{BadMirror, Mirror};
 pub use self::request::{Track, Wanted};
 pub use self::stay::Outlook;
+pub use self::totals::Totals;

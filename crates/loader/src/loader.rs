@@ -14,6 +14,7 @@ use crate::schedule::Schedule;
 use crate::splice::{Misfit, Splice};
 use crate::stay::{Outlook, Stay};
 use crate::store::Store;
+use crate::totals::Totals;
 
 /// After a range has failed, none is asked for until this has passed. An outage looks just like a refusal.
 const RANGE_REST: TimeDelta = TimeDelta::secs(60);
@@ -29,22 +30,6 @@ pub struct Options {
     pub mirrors: Vec<Mirror>,
     /// No query chooses other video. No sample could show that: see journal 921.
     pub ignores_query: bool,
-}
-
-/// The bytes of media that have come from each source.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Totals {
-    /// Those that the player was given from the swarm.
-    pub from_swarm: u64,
-    /// Those that the CDN sent.
-    pub from_cdn: u64,
-}
-
-impl Totals {
-    /// The swarm's share, from 0 to 1.
-    pub fn saved(self) -> f64 {
-        self.from_swarm as f64 / (self.from_swarm + self.from_cdn).max(1) as f64
-    }
 }
 
 /// Names one load until it has been delivered, loaded whole or cancelled.

@@ -2,8 +2,8 @@
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-use crate::loader::Totals;
 use crate::request::Wanted;
+use crate::totals::Totals;
 
 /// The swarm is judged on this long a stay, or on this many segments if that is longer.
 const TRIAL_TIME: TimeDelta = TimeDelta::secs(30);

@@ -7,6 +7,7 @@ mod old_link;
 mod pace;
 mod players;
 mod servers;
+mod status;
 mod udp;
 mod viewing;
 mod web;

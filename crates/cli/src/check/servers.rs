@@ -10,6 +10,7 @@ use swarmcast_proto::StreamUrl;
 use swarmcast_proto::wire::{TrackerList, Versions};
 
 use super::finding::{Check, Finding};
+use super::status::{Status, is_of};
 use super::{udp, web};
 
 /// An origin gives no more, and a stranger must not have us call any number of addresses.
@@ -20,40 +21,6 @@ pub enum Role {
     Origin,
     Standby,
     Tracker,
-}
-
-/// What a server says at `/status`.
-#[derive(serde::Deserialize)]
-struct Status {
-    state: String,
-    stream: String,
-    ready: bool,
-    input_lag_seconds: Option<f64>,
-    hears_partner: bool,
-    version: String,
-    #[serde(default)]
-    hls: bool,
-    paid: Option<bool>,
-    #[serde(default)]
-    no_kernel_limit: bool,
-    /// The addresses that it gives to browsers, if it is known by a name.
-    #[serde(default)]
-    candidates: Vec<SocketAddr>,
-}
-
-/// Whether the first `digits` of a stream's key, as a server gives them, are those of `link`.
-pub fn is_of(link: &StreamUrl, digits: &str) -> bool {
-    !digits.is_empty() && hex::encode(link.stream.0).starts_with(digits)
-}
-
-/// Whether either origin says that it serves HLS.
-pub fn serves_hls(link: &StreamUrl) -> bool {
-    let ask = |name: &String| {
-        let reply =
-            probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())).ok()?;
-        serde_json::from_slice::<Status>(&reply.body).ok()
-    };
-    std::iter::once(&link.origin).chain(&link.standby).filter_map(ask).any(|status| status.hls)
 }
 
 /// Checks the trackers that the origin has listed, and the link does not name.

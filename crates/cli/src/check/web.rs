@@ -8,7 +8,7 @@ use swarmcast_proto::{Epoch, StreamUrl};
 
 use super::cdn::Cdn;
 use super::finding::{Check, Finding};
-use super::servers;
+use super::status::{is_of, serves_hls};
 
 /// Automatic renewal has failed if a certificate is this near to its end.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
@@ -49,7 +49,7 @@ pub fn check_certificate(check: Check, url: &str) -> Finding {
 
 /// Asks the edge for the playlists, if there are meant to be any there.
 pub fn check_hls(link: &StreamUrl) -> Vec<Finding> {
-    let Some(edge) = link.edge.as_ref().filter(|_| servers::serves_hls(link)) else {
+    let Some(edge) = link.edge.as_ref().filter(|_| serves_hls(link)) else {
         return Vec::new();
     };
     let low_latency = (!link.paid).then(|| check_low_latency(edge));
@@ -167,7 +167,7 @@ fn judge_answer(check: Check, link: &StreamUrl, url: &str, reply: &Reply) -> Fin
         Err(_) => {
             fail(&format!("answers by itself, and does not ask the {role}"), cdn.set_origin())
         }
-        Ok(it) if !servers::is_of(link, &it.stream) => {
+        Ok(it) if !is_of(link, &it.stream) => {
             fail("reaches another stream's origin", cdn.set_origin())
         }
         Ok(it) if it.role != role => {

@@ -1,5 +1,6 @@
 //! `swarmcast watch`: its flags, and a client that feeds the players.
 
+mod client;
 mod events;
 mod launch;
 mod mp4_recording;
@@ -11,11 +12,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
-use swarmcast_client::{Builder, Client, Error, Quality, Rate, State, Upload};
+use swarmcast_client::{Builder, Client, Quality, Rate, State, Upload};
 use swarmcast_proto::{StreamUrl, TimeDelta};
 
+use self::client::{POLL_INTERVAL, explain};
 use self::players::Players;
 use self::progress::Progress;
 use crate::quantity::{megabytes, parse_rate, parse_upload_limit};
@@ -32,8 +34,6 @@ Examples:
 
 /// How long players get to take what is queued when a signal cuts the broadcast short.
 const GRACE_AFTER_SIGNAL: Duration = Duration::from_millis(300);
-/// How soon a signal, or a player that has been closed, is noticed.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -114,13 +114,6 @@ pub fn run(args: &Args) -> Result<()> {
     let why = if ended { "The broadcast has ended" } else { "Stopped" };
     status.note(format!("{why}: {tally}, sent {}.", megabytes(stats.sent_bytes)));
     Ok(())
-}
-
-fn explain(error: Error) -> anyhow::Error {
-    match error {
-        Error::Network(error) => address::explain(error),
-        other => anyhow!("{other}"),
-    }
 }
 
 fn builder(args: &Args) -> Builder {

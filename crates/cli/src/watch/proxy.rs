@@ -3,7 +3,7 @@
 use anyhow::Result;
 use swarmcast_client::{Builder, Site, State, Stats};
 
-use super::POLL_INTERVAL;
+use super::client::{POLL_INTERVAL, explain};
 use crate::quantity::megabytes;
 use crate::signals::Stop;
 use crate::status::Status;
@@ -39,7 +39,7 @@ impl Args {
 /// Serves until a signal comes, since only the player knows when it has had enough of the CDN.
 pub fn run(builder: Builder, mut status: Status) -> Result<()> {
     let stop = Stop::on_signals()?;
-    let client = builder.start().map_err(super::explain)?;
+    let client = builder.start().map_err(explain)?;
     status.note(format!(
         "Open {} in an HLS player on this machine.",
         client.hls_url().expect("it serves")

@@ -8,6 +8,7 @@ pub mod dashboard;
 mod declared_rates;
 mod domain;
 pub mod edge;
+mod edge_args;
 pub mod input;
 pub mod kernel_limit;
 mod next_broadcast;
@@ -18,6 +19,7 @@ pub mod reload;
 pub mod rewind;
 mod rtp;
 mod screens;
+mod server_args;
 mod standby;
 pub mod trackers;
 mod when_full;
@@ -29,7 +31,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, bail};
-use swarmcast_node::{Driver, Egress, Udp, WebRtc, clock, fresh_seed};
+use swarmcast_node::{Driver, Udp, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TicketPolicy, TimeDelta,
@@ -37,17 +39,14 @@ use swarmcast_proto::{
 use swarmcast_server::gateway::Objects;
 use swarmcast_server::{Ingest, Pipeline, Recorder, Server};
 use swarmcast_store::key_file;
-use swarmcast_store::log::{
-    DEFAULT_RETENTION_BYTES, DataFolder, DiskWatch, LEAST_RETENTION_BYTES, Log,
-};
-use swarmcast_store::rewind::RewindBudget;
+use swarmcast_store::log::{DataFolder, DiskWatch, Log};
 
-use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{address, bill, browsers, link_file, log, ticket};
+use crate::{address, bill, link_file, ticket};
 use console::{Console, Readings};
 use reload::{Reloader, Settings};
+pub use server_args::ServerArgs;
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -84,99 +83,6 @@ impl std::ops::Deref for Args {
 
     fn deref(&self) -> &ServerArgs {
         &self.server
-    }
-}
-
-/// The flags that are the same for one stream as for many.
-#[derive(clap::Args)]
-pub struct ServerArgs {
-    /// The folder for the key, the watch link and the recording. It is made if missing
-    #[arg(long, value_name = "DIR")]
-    pub data: PathBuf,
-    /// The address to listen on: UDP, and TCP for browsers. Port 0 picks a free one, and keeps it across restarts
-    /// [default: 0.0.0.0:7350, or with --domain port 443 of every address]
-    #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
-    listen: Option<SocketAddr>,
-    #[command(flatten)]
-    pub domain: domain::Args,
-    /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
-    pub cap: Rate,
-    /// When there is no room for everyone: queue newcomers, or first soften the picture of those
-    /// watching, by moving them to a lower rendition
-    #[arg(long, value_name = "CHOICE", default_value = "queue")]
-    when_full: when_full::WhenFull,
-    /// The address to put in the link, if viewers cannot reach the one listened on
-    #[arg(long, value_name = "HOST[:PORT]")]
-    advertise: Option<String>,
-    /// A separate tracker to list in the link; repeat it for more. On a free stream it needs no key
-    #[arg(long = "tracker", value_name = "HOST:PORT")]
-    trackers: Vec<String>,
-    /// The most disk that the saved input and the log may take together, in MB, GB or TB; the
-    /// oldest video is deleted first [default: delete nothing, and stop recording when the disk is full]
-    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_retention(text, LEAST_RETENTION_BYTES))]
-    retain: Option<u64>,
-    /// Let viewers pause, go back this far, such as 3h, and watch a replay after the end
-    #[arg(long, value_name = "LENGTH", value_parser = rewind::parse_window)]
-    pub rewind: Option<TimeDelta>,
-    /// No viewer plays further behind than this; a lower bound skips more when the swarm is in trouble
-    #[arg(long, value_name = "SECONDS", default_value_t = 8)]
-    #[arg(value_parser = clap::value_parser!(u8).range(4..=8))]
-    max_delay: u8,
-    /// Which browsers use RTP, which is faster than a data channel. "tested" is Chromium and Firefox on computers
-    #[arg(long, value_name = "BROWSERS", default_value = "tested")]
-    rtp: rtp::Rtp,
-    #[command(flatten)]
-    pub browsers: browsers::Args,
-    #[command(flatten)]
-    pub edge: edge::Args,
-    #[command(flatten)]
-    pub standby: standby::Args,
-    #[command(flatten)]
-    pub dashboard: dashboard::Args,
-    #[command(flatten)]
-    pub log: log::Args,
-}
-
-impl ServerArgs {
-    /// Where browsers and players find the first server of `link`, with the stream's path.
-    pub fn address_of(&self, link: &StreamUrl) -> String {
-        match self.has_certificate() {
-            true => format!("https://{}{}", link.origin.trim_end_matches(":443"), link.path()),
-            false => format!("http://{}{}", link.origin, link.path()),
-        }
-    }
-
-    /// The host in our own `name`, if the operator has chosen it.
-    pub fn advertised_host<'a>(&self, name: &'a str) -> Option<&'a str> {
-        self.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host)
-    }
-
-    pub fn has_certificate(&self) -> bool {
-        self.browsers.has_certificate(self.domain.acme(&self.data).as_ref())
-    }
-
-    pub fn max_delay(&self) -> TimeDelta {
-        TimeDelta::secs(self.max_delay.into())
-    }
-
-    pub fn rewind_setup(&self, server_key: &SigningKey, egress: &Egress) -> Option<rewind::Setup> {
-        Some(rewind::Setup {
-            window: self.rewind?,
-            budget: RewindBudget::new(self.cap, self.edge.edge_budget),
-            egress: egress.clone(),
-            server_key: server_key.clone(),
-            partner: self.standby.other(),
-            is_standby: self.standby.is_standby(),
-        })
-    }
-
-    fn retention_bytes(&self) -> u64 {
-        self.retain.unwrap_or(DEFAULT_RETENTION_BYTES)
-    }
-
-    fn advertised(&self) -> Option<String> {
-        self.domain.public_name().or(self.advertise.clone())
     }
 }
 

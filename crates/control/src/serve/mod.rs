@@ -6,6 +6,7 @@
 //! ```
 
 mod api;
+mod args;
 mod arrivals;
 mod body;
 mod catalogue;
@@ -36,8 +37,6 @@ mod withdrawals;
 mod worker;
 
 use std::ffi::OsString;
-use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
@@ -45,12 +44,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use swarmcast_node::WebRtc;
-use swarmcast_proto::{IssuerKey, StreamKey, StreamUrl};
+use swarmcast_proto::{StreamKey, StreamUrl};
 use swarmcast_server::gateway::{Gateway, Page, PublicStatus};
 use swarmcast_server::monitor::Reading;
 use swarmcast_server::{Change, EncoderDirectory, SharedBudget};
 
 use self::api::Api;
+pub use self::args::Args;
 use self::host::Host;
 use self::pair::Pair;
 use self::store::Store;
@@ -59,16 +59,14 @@ use self::streams::Streams;
 use crate::browsers::Renewals;
 use crate::directory::{Directory, line_to};
 use crate::origin::cap_file::CapFile;
-use crate::origin::input::{EncoderArgs, Scheme};
 use crate::origin::kernel_limit::KernelLimit;
 use crate::origin::reload::{self, Reloader, Target};
 use crate::origin::trackers::TrackerWatch;
-use crate::origin::{self, ServerArgs, dashboard, edge};
+use crate::origin::{self, dashboard, edge};
 use crate::reporter::Reporter;
 use crate::signals::Stop;
 use crate::status::Status;
 use crate::survivor::SurvivorCopy;
-use crate::ticket;
 
 /// For the fuzz targets.
 pub mod internals {
@@ -87,35 +85,6 @@ Examples:
 Edits to cap, when-full, edge-budget, ticket-issuer and rtp in the --config file take effect on air.";
 
 const TURN: Duration = Duration::from_millis(100);
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    pub server: ServerArgs,
-    /// Where to listen for every stream's encoders: rtmps://IP:PORT, srt:// or rtmp://. Repeat it for each protocol
-    #[arg(long, value_name = "URL", default_value = "srt://0.0.0.0:9000", value_parser = inputs::parse)]
-    input: Vec<(Scheme, SocketAddr)>,
-    #[command(flatten)]
-    encoders: EncoderArgs,
-    /// What callers of the API must show. A standby needs the same one
-    /// [default: $SWARMCAST_API_TOKEN, or else a random one, kept in DIR/api-token]
-    #[arg(long, value_name = "SECRET")]
-    api_token: Option<String>,
-    /// Paid streams also accept tickets signed by the Ed25519 public key in this PEM file; repeat it for more
-    #[arg(long = "ticket-issuer", value_name = "FILE")]
-    ticket_issuers: Vec<PathBuf>,
-}
-
-impl Args {
-    pub fn issuers(&self) -> Result<Vec<IssuerKey>> {
-        self.ticket_issuers.iter().map(|path| ticket::read_issuer(path)).collect()
-    }
-
-    /// `arguments` are those that it was parsed from.
-    pub fn settings(&self, arguments: Vec<OsString>) -> Result<reload::Settings> {
-        Ok(reload::Settings::new(&self.server, &[], self.issuers()?, arguments))
-    }
-}
 
 /// `arguments` are those that `args` was parsed from.
 pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) -> Result<()> {
