@@ -214,3 +214,11 @@ pub(super) enum PlayerMove {
     /// The answer of a frontend where it had this place.
     Held(PlayerId, #[serde(with = "crate::as_wire")] crate::wire::Place),
 }
+
+/// The rate of one copy of every rendition.
+#[derive(Clone, Copy)]
+pub(super) struct StreamRate {
+    pub live: Rate,
+    /// If the broadcaster or the encoder has said it of them all.
+    pub declared: Option<Rate>,
+}
