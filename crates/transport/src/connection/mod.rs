@@ -19,6 +19,7 @@ mod shared_bucket;
 mod table;
 #[cfg(test)]
 mod tests;
+mod x25519;
 
 pub use cipher::{
     Cipher, HEADER_LEN, InitPayload, ResponsePayload, SealedInit, SealedResponse, TAG_LEN,

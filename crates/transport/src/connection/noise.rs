@@ -6,8 +6,8 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::{Builder, HandshakeState, types};
 
-use super::aead;
 use super::cipher::{Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse, TAG_LEN};
+use super::{aead, x25519};
 use crate::{PeerKey, StreamKey};
 
 const PATTERN: &str = "Noise_NK_25519_ChaChaPoly_BLAKE2s";
@@ -37,7 +37,7 @@ impl Keys {
 
 impl Noise {
     fn builder(&self, entropy: [u8; 32]) -> Option<Builder<'_>> {
-        let resolver = Box::new(SeededResolver(entropy));
+        let resolver = Box::new(SeededResolver { entropy, own_key: self.key });
         Builder::with_resolver(PATTERN.parse().ok()?, resolver).prologue(&self.prologue).ok()
     }
 }
@@ -49,10 +49,7 @@ impl Cipher for Noise {
     const CARRIED_TAG_LEN: usize = TAG_LEN;
 
     fn new(secret: [u8; 32], stream: StreamKey) -> Self {
-        let mut pair =
-            DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is built in");
-        pair.set(&secret);
-        let key = PeerKey(pair.pubkey().try_into().expect("X25519 keys have 32 bytes"));
+        let key = PeerKey(x25519::public_key(&secret));
         Self { secret, key, prologue: [PROLOGUE_PREFIX, &stream.0].concat() }
     }
 
@@ -119,8 +116,11 @@ fn nonce(counter: u64) -> [u8; 12] {
     nonce
 }
 
-/// Gives `snow` its usual primitives, but our randomness in place of the system's.
-pub(super) struct SeededResolver(pub [u8; 32]);
+/// Gives `snow` its usual hash and cipher, our X25519, and our randomness in place of the system's.
+pub(super) struct SeededResolver {
+    pub entropy: [u8; 32],
+    pub own_key: PeerKey,
+}
 
 struct SeededRandom(ChaCha20Rng);
 
@@ -133,11 +133,12 @@ impl types::Random for SeededRandom {
 
 impl CryptoResolver for SeededResolver {
     fn resolve_rng(&self) -> Option<Box<dyn types::Random>> {
-        Some(Box::new(SeededRandom(ChaCha20Rng::from_seed(self.0))))
+        Some(Box::new(SeededRandom(ChaCha20Rng::from_seed(self.entropy))))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn types::Dh>> {
-        DefaultResolver.resolve_dh(choice)
+        assert!(*choice == DHChoice::Curve25519);
+        Some(Box::new(x25519::KeyPair::new(self.own_key.0)))
     }
 
     fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn types::Hash>> {

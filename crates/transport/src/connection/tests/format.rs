@@ -5,8 +5,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use super::world::*;
-use crate::ConnectionId;
 use crate::connection::noise::SeededResolver;
+use crate::{ConnectionId, PeerKey};
 
 #[test]
 fn an_initiator_that_follows_the_document_is_understood() {
@@ -14,7 +14,8 @@ fn an_initiator_that_follows_the_document_is_understood() {
     let (prologue, key) =
         ([&b"swarmcast link 1"[..], &[1; 32]].concat(), world.contact(PARENT).key);
     let pattern = "Noise_NK_25519_ChaChaPoly_BLAKE2s".parse().unwrap();
-    let builder = snow::Builder::with_resolver(pattern, Box::new(SeededResolver([7; 32])));
+    let resolver = SeededResolver { entropy: [7; 32], own_key: PeerKey([0; 32]) };
+    let builder = snow::Builder::with_resolver(pattern, Box::new(resolver));
     let builder = builder.prologue(&prologue).unwrap().remote_public_key(&key.0).unwrap();
     let (mut noise, mut boxed, mut text) = (builder.build_initiator().unwrap(), [0; 52], [0; 22]);
     noise.write_message(&[1, 9, 1, 2], &mut boxed).unwrap();
