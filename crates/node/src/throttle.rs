@@ -12,12 +12,12 @@ use std::time::Duration;
 use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-use crate::{Socket, clock};
+use crate::{COALESCING_INTERVAL, Socket, clock};
 
 /// Below this, asking for the stream would leave next to nothing for forwarding it.
 pub const LEAST_UPLOAD_LIMIT: Rate = Rate::kbps(250);
-/// A burst must cover a full packet, and a timer that is this late.
-const BURST: (u64, TimeDelta) = (1_300, TimeDelta::millis(8));
+/// A burst must cover a full packet, and the time between a driver's turns.
+const BURST: (u64, TimeDelta) = (1_300, COALESCING_INTERVAL);
 /// A datagram that would wait longer than this is dropped.
 const LONGEST_QUEUE: TimeDelta = TimeDelta::millis(300);
 

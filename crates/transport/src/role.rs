@@ -48,6 +48,13 @@ pub trait Net {
     /// Sends a tracker message, which costs one byte more than UDP does.
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]);
 
+    /// Whether the message in hand is one of a batch that has waited, so that `now` is when it came. The role's
+    /// timer is looked at after the last, and whatever can wait until then is better done once, at the true time.
+    #[inline]
+    fn is_in_batch(&self) -> bool {
+        false
+    }
+
     /// Records why something was done, for the driver to print or count.
     fn log(&mut self, _event: Diagnostic) {}
 }

@@ -10,7 +10,8 @@ use swarmcast_proto::Instant;
 pub struct ArrivalClock(Arc<AtomicI64>);
 
 impl ArrivalClock {
-    pub(crate) fn set(&self, arrival: Instant) {
+    /// For a socket to call before it delivers a datagram.
+    pub fn set(&self, arrival: Instant) {
         self.0.store(arrival.as_micros(), Ordering::Relaxed);
     }
 

@@ -5,6 +5,8 @@ use crate::{Instant, MAX_MESSAGE, Rate, TimeDelta};
 
 /// The longest burst. Waking for less would cost a timer for every packet.
 const BURST: TimeDelta = TimeDelta::millis(10);
+/// A driver that wakes only once in a tick may be this late, and is let make up for it. More is a stall, which is not.
+const MOST_LATENESS: TimeDelta = TimeDelta::millis(25);
 /// The longest wait, since the rate may have risen by then.
 const LONGEST_WAIT: TimeDelta = TimeDelta::millis(200);
 
@@ -26,10 +28,13 @@ impl Pacer {
         self.bytes_per_sec = rate.as_bytes_per_sec().max(1) as f32;
     }
 
-    /// `Ok` if a packet may go now, given the node's `sent` bytes so far, or else when to ask again.
+    /// `Ok` if a packet may go now, given the node's `sent` bytes so far, or else when to ask again. It has been
+    /// ready to go since `due`.
     #[inline]
-    pub fn permit(&mut self, now: Instant, sent: u64) -> Result<(), Instant> {
-        let burst = self.bytes_per_sec * BURST.as_secs_f64() as f32;
+    pub fn permit(&mut self, now: Instant, due: Instant, sent: u64) -> Result<(), Instant> {
+        let owed = if due >= now - MOST_LATENESS { now - due } else { TimeDelta::ZERO };
+        let burst = BURST.max(owed + BURST / 2);
+        let burst = self.bytes_per_sec * burst.as_secs_f64() as f32;
         self.bytes.take((sent - self.charged.replace(sent).unwrap_or(sent)) as f32);
         match self.bytes.fill(now, self.bytes_per_sec, burst) {
             0.0.. => Ok(()),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::cipher::Cipher;
 use super::egress::Egress;
 use super::initiator::Initiator;
-use super::packet::{self, Handshake, Kind, Parameters, Sealed};
+use super::packet::{self, Handshake, Kind, Packet, Parameters, Sealed};
 use super::responder::Responder;
 use super::secrets::{Purpose, Secrets};
 use super::table::{Order, Slot, Table};
@@ -83,11 +83,25 @@ impl<C: Cipher> Connections<C> {
 pub(super) struct Endpoint<'a, C: Cipher> {
     pub connections: &'a mut Connections<C>,
     pub egress: Egress<'a>,
+    /// See [`Net::is_in_batch`].
+    pub is_in_batch: bool,
 }
 
 impl<C: Cipher> Endpoint<'_, C> {
     #[inline]
-    pub fn on_sealed(&mut self, from: SocketAddr, mut packet: Sealed, role: &mut impl Role) {
+    pub fn on_datagram(&mut self, from: SocketAddr, datagram: &mut [u8], role: &mut impl Role) {
+        match Packet::parse(datagram, C::CARRIED_TAG_LEN) {
+            Some(Packet::Sealed(packet)) => self.on_sealed(from, packet, role),
+            Some(Packet::Unconnected(payload)) => {
+                role.on_unconnected(self.egress.now, from, payload, self)
+            }
+            Some(Packet::Handshake(packet)) => self.on_handshake(from, packet, role),
+            None => self.discard(from, PacketDrop::Malformed),
+        }
+    }
+
+    #[inline]
+    fn on_sealed(&mut self, from: SocketAddr, mut packet: Sealed, role: &mut impl Role) {
         let (now, id) = (self.egress.now, packet.conn);
         let Some(conn) = self.connections.table.keyed(id) else {
             return self.discard(from, PacketDrop::UnknownConnection);
@@ -101,7 +115,7 @@ impl<C: Cipher> Endpoint<'_, C> {
         }
     }
 
-    pub fn discard(&mut self, from: SocketAddr, reason: PacketDrop) {
+    fn discard(&mut self, from: SocketAddr, reason: PacketDrop) {
         self.log(Diagnostic::PacketDropped { from, reason });
     }
 
@@ -152,8 +166,8 @@ impl<C: Cipher> Endpoint<'_, C> {
     }
 
     #[cold]
-    pub fn on_handshake(&mut self, from: SocketAddr, packet: Handshake, role: &mut impl Role) {
-        let Self { connections: Connections { table, setup, due }, egress } = self;
+    fn on_handshake(&mut self, from: SocketAddr, packet: Handshake, role: &mut impl Role) {
+        let Self { connections: Connections { table, setup, due }, egress, .. } = self;
         let Setup { versions, cipher, secrets, initiator, responder } = &mut **setup;
         match packet {
             Handshake::Punch(key) => {
@@ -261,6 +275,11 @@ impl<C: Cipher> Net for Endpoint<'_, C> {
 
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         packet::send_unconnected(to, payload, &mut self.egress);
+    }
+
+    #[inline]
+    fn is_in_batch(&self) -> bool {
+        self.is_in_batch
     }
 
     fn log(&mut self, event: Diagnostic) {

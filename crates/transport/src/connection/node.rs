@@ -4,10 +4,8 @@ use std::net::SocketAddr;
 
 use super::egress::{Egress, EgressCounter};
 use super::endpoint::{Connections, Endpoint, NodeConfig};
-use super::packet::Packet;
 use super::table::Slot;
 use super::{Cipher, Noise, Outbox};
-use crate::diagnostics::PacketDrop;
 use crate::{Instant, PeerKey, Rate, Role};
 
 /// A role on a UDP port.
@@ -40,12 +38,20 @@ impl<R: Role, C: Cipher> Node<R, C> {
         out: &mut Outbox,
     ) {
         let (role, mut net) = self.split(now, out);
-        match Packet::parse(datagram, C::CARRIED_TAG_LEN) {
-            Some(Packet::Sealed(packet)) => net.on_sealed(from, packet, role),
-            Some(Packet::Unconnected(payload)) => role.on_unconnected(now, from, payload, &mut net),
-            Some(Packet::Handshake(packet)) => net.on_handshake(from, packet, role),
-            None => net.discard(from, PacketDrop::Malformed),
-        }
+        net.on_datagram(from, datagram, role);
+    }
+
+    /// The same for one of a batch, which has waited since it `arrived`. See [`Net::is_in_batch`](crate::Net::is_in_batch).
+    #[inline]
+    pub fn handle_batched_datagram(
+        &mut self,
+        arrived: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        out: &mut Outbox,
+    ) {
+        let (role, net) = self.split(arrived, out);
+        Endpoint { is_in_batch: true, ..net }.on_datagram(from, datagram, role);
     }
 
     /// Does whatever is due. Calling it early or late is harmless.
@@ -111,6 +117,9 @@ impl<R: Role, C: Cipher> Node<R, C> {
         out: &'a mut Outbox,
     ) -> (&'a mut R, Endpoint<'a, C>) {
         let egress = Egress { now, counter: &mut self.counter, out };
-        (&mut self.role, Endpoint { connections: &mut self.connections, egress })
+        (
+            &mut self.role,
+            Endpoint { connections: &mut self.connections, egress, is_in_batch: false },
+        )
     }
 }

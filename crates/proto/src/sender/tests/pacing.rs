@@ -16,6 +16,16 @@ fn a_burst_leaves_at_the_pace_of_the_uplink() {
 }
 
 #[test]
+fn a_node_that_wakes_once_in_a_tick_loses_no_upload_by_it() {
+    let mut rig = Rig::new(100, &[20; 3]);
+    let (before, tick) = (rig.net.sent(), TimeDelta::millis(20));
+    (1..=5).for_each(|seq| rig.publish(seq));
+    (0..12).for_each(|_| rig.wake_after(tick));
+    let ratio = Rate::of(rig.net.sent() - before, tick * 12).ratio(Lanes::price(BITRATE)) / 100.0;
+    assert!((0.9..1.1).contains(&ratio), "{ratio}");
+}
+
+#[test]
 fn a_probe_train_is_timed_truly_although_its_middle_and_tail_are_lost() {
     let mut rig = Rig::new(100, &[0]);
     for left in (0..12).rev() {

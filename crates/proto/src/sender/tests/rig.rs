@@ -137,6 +137,12 @@ impl Rig {
         }
     }
 
+    /// Sleeps through every timer for so long.
+    pub fn wake_after(&mut self, span: TimeDelta) {
+        self.now += span;
+        self.sender.pump(self.now, &self.store, &mut self.net);
+    }
+
     pub fn heard(&self) -> impl DoubleEndedIterator<Item = (u16, Downstream<'_>)> {
         self.net
             .messages
