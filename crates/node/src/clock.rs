@@ -5,6 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use swarmcast_proto::{Instant, TimeDelta};
 
+/// How often a driver with coalesced wake-ups wakes. The pacer makes up for that long. See journals 123 and 5252.
+pub const COALESCING_INTERVAL: TimeDelta = TimeDelta::millis(16);
+
 /// The monotonic time, which is the same for every thread and process of a host.
 #[cfg(unix)]
 pub fn now() -> Instant {

@@ -33,7 +33,8 @@ pub mod upstream;
 mod webrtc;
 
 pub use admission::Admission;
-pub use driver::{COALESCING_INTERVAL, Driver, Wakeups, fresh_seed};
+pub use clock::COALESCING_INTERVAL;
+pub use driver::{Driver, Wakeups, fresh_seed};
 pub use egress::{Class, Earmark, Egress, MIN_BUDGET_SHARE};
 pub use port_map::{Forward, PortMap};
 pub use simulated::ServerPolicy;
