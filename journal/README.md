@@ -1234,6 +1234,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5000. A disk that is rolled back](5000-a-disk-that-is-rolled-back.md)
 - [5001. Doubt that did not end](5001-doubt-that-did-not-end.md)
 - [5002. One name for one video](5002-one-name-for-one-video.md)
+- [5003. Two origins, and two changes of encoder](5003-two-changes-of-encoder.md)
 - [5350. Crates that show the design, and a shorter manual](5350-rooms.md)
 - [5351. Results up to 0.6](5351-results-up-to-0.6.md)
 
