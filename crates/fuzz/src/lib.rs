@@ -37,7 +37,7 @@ use swarmcast_proto::{
 };
 pub use ticket::ticket;
 pub use time_limit::time_limited;
-pub use tracker::tracker;
+pub use tracker::{post, tracker};
 
 use self::quick::{QUICK, QUICK_SIGNATURES};
 

@@ -23,6 +23,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| match NAME.as_str() {
     "opening" => opening(bytes),
     "player_http" => time_limited(player_http, bytes),
     "playlist" => time_limited(playlist, bytes),
+    "post" => post(bytes),
     "remux" => remux(bytes),
     "replay" => replay(bytes),
     "rtmp" => time_limited(rtmp, bytes),

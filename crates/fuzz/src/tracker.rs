@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use swarmcast_proto::edge::Server;
-use swarmcast_proto::webrtc::{tab_address, with_distance};
-use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::connection::unconnected_payload;
+use swarmcast_proto::edge::{Server, head_start};
+use swarmcast_proto::webrtc::{LanPolicy, Mailbox, Post, is_tab, tab_address, with_distance};
+use swarmcast_proto::wire::{TrackerMessage, Versions};
 use swarmcast_proto::{
     ConnectionId, Instant, MAX_MESSAGE, Net, Origin, PeerAddress, PeerKey, Rate, Role, TimeDelta,
 };
@@ -23,7 +24,7 @@ const MAX_TIME: TimeDelta = TimeDelta::secs(120);
 const VERSIONS: std::ops::Range<usize> = 1..3;
 const COOKIE: std::ops::Range<usize> = 11..19;
 
-/// Callers by IPv4, by IPv6, by WebSocket and from a private network, with four to a prefix.
+/// Callers by IPv4, by IPv6, from a tab and from a private network, with four to a prefix.
 fn caller(number: u8) -> SocketAddr {
     let (prefix, port) = (number >> 4, 1 + u16::from(number & 3));
     match number >> 2 & 3 {
@@ -67,8 +68,16 @@ impl Net for Callers {
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         assert!(payload.len() <= MAX_MESSAGE);
         self.sent += payload.len() as u64;
-        if let TrackerMessage::Cookie { cookie, .. } = TrackerMessage::parse(payload).unwrap() {
-            self.cookies.insert(to, cookie);
+        match TrackerMessage::parse(payload).unwrap() {
+            TrackerMessage::Cookie { cookie, .. } => _ = self.cookies.insert(to, cookie),
+            TrackerMessage::Introduction(it) if is_tab(to) => {
+                // A page that has no core yet checks whatever its core would have allowed.
+                let mut policy = LanPolicy { trackers: vec![to], ..LanPolicy::default() };
+                policy.home.note(to);
+                let mut addresses = it.theirs.candidates.iter().filter(|it| it.is_address());
+                assert!(addresses.all(|candidate| policy.may_check(candidate, it.peer, to)));
+            }
+            _ => {}
         }
     }
 }
@@ -81,6 +90,14 @@ struct Broadcast {
 }
 
 impl Broadcast {
+    fn on_air() -> Self {
+        let (now, (net, totals)) = (Instant::ZERO, Default::default());
+        let mut broadcast = Self { origin: crate::origin(0, 100, now), net, totals, now };
+        broadcast.origin.set_edge_budget(Some(EDGE_BUDGET));
+        broadcast.run(WARM_UP_STEPS);
+        broadcast
+    }
+
     /// Two renditions go on, and all that the dashboard shows is worked out.
     fn run(&mut self, steps: u8) {
         let Self { origin, net, totals, now } = self;
@@ -102,7 +119,7 @@ impl Broadcast {
     fn ask(&mut self, from: SocketAddr, request: &[u8]) {
         let mut request = request.to_vec();
         request.resize(request.len().max(COOKIE.end), 0);
-        request[VERSIONS].fill(1);
+        request[VERSIONS].fill(Versions::SUPPORTED.newest);
         for _ in 0..2 {
             let cookie = self.net.cookies.get(&from).copied();
             request[COOKIE].copy_from_slice(&cookie.unwrap_or(0).to_be_bytes());
@@ -119,14 +136,9 @@ impl Broadcast {
 /// claim, the origin does not panic, nor lease more than the edge's budget.
 pub fn tracker(input: &[u8]) {
     let _stand_ins = crate::QUICK.enter();
-    let (now, mut script) = (Instant::ZERO, Script(input));
-    let mut origin = crate::origin(0, 100, now);
-    origin.set_edge_budget(Some(EDGE_BUDGET));
-    let mut broadcast =
-        Broadcast { origin, net: Callers::default(), totals: ScreenTotals::default(), now };
-    broadcast.run(WARM_UP_STEPS);
+    let (mut broadcast, mut script) = (Broadcast::on_air(), Script(input));
     for _ in 0..MAX_DEEDS {
-        if script.is_over() || broadcast.now - now > MAX_TIME {
+        if script.is_over() || broadcast.now - Instant::ZERO > MAX_TIME {
             break;
         }
         match script.byte() {
@@ -140,4 +152,32 @@ pub fn tracker(input: &[u8]) {
         }
     }
     broadcast.run(1);
+}
+
+/// The input is a list of POSTs. Each follows the steps to wait, its caller's number and its length.
+/// Whatever their cards say, the origin does not panic, nor aim a browser where it may not look.
+pub fn post(input: &[u8]) {
+    let _stand_ins = crate::QUICK.enter();
+    let (mut broadcast, mut script) = (Broadcast::on_air(), Script(input));
+    while !script.is_over() && broadcast.now - Instant::ZERO < MAX_TIME {
+        broadcast.run(script.byte() % 16);
+        let (ip, len) = (caller(script.byte() & !8).ip(), script.below(Post::MAX_LEN));
+        let body = script.0.split_off(..len.min(script.0.len())).unwrap_or_default();
+        let Some(post) = Post::parse(body) else { continue };
+        let Broadcast { origin, net, now, .. } = &mut broadcast;
+        let spelt_out = |part: &&[u8]| {
+            let datagram = str::from_utf8(part).ok().and_then(head_start::datagram_for);
+            with_distance(datagram.unwrap_or_else(|| part.to_vec()), STEP)
+        };
+        let datagrams = Vec::from_iter(post.parts.iter().map(spelt_out));
+        let mut mailbox = Mailbox::default();
+        mailbox.on_post(*now, post.hold, &datagrams);
+        for datagram in &datagrams {
+            if let Some(payload) = unconnected_payload(datagram) {
+                origin.on_unconnected(*now, tab_address(&post.secret, ip), payload, net);
+            }
+            mailbox.on_handled();
+        }
+        assert!(mailbox.due() <= *now + Post::MAX_HOLD);
+    }
 }

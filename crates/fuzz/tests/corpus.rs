@@ -106,6 +106,11 @@ fn no_claim_crashes_a_tracker_or_overdraws_the_edge() {
 }
 
 #[test]
+fn no_post_crashes_a_tracker_or_aims_a_browser_at_a_strangers_network() {
+    replay("post", swarmcast_fuzz::post);
+}
+
+#[test]
 fn no_edge_makes_a_viewer_break_a_promise() {
     replay("edge", swarmcast_fuzz::edge);
 }

@@ -97,7 +97,7 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
         ),
     });
     if reply.is_ok() {
-        findings.push(web::check_certificate(check("certificate"), &format!("https://{name}")));
+        findings.push(web::check_own_certificate(check("certificate"), &format!("https://{name}")));
     }
     if let Some(status) = status.as_ref().filter(|it| holds_key && !it.candidates.is_empty()) {
         findings.push(check_candidates(check("webrtc"), link, &status.candidates));

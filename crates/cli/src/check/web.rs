@@ -7,7 +7,7 @@ use swarmcast_proto::edge::{HLS_PLAYLIST, ObjectName, Span};
 use swarmcast_proto::{Epoch, StreamUrl};
 
 use super::cdn::Cdn;
-use super::finding::{Check, Finding};
+use super::finding::{Check, Finding, Outcome};
 use super::status::{is_of, serves_hls};
 
 /// Automatic renewal has failed if a certificate is this near to its end.
@@ -44,6 +44,17 @@ pub fn check_certificate(check: Check, url: &str) -> Finding {
             format!("it is not trusted: {why}"),
             "Serve the full chain from a public authority. For a private one, set SSL_CERT_FILE.",
         ),
+    }
+}
+
+/// The same for a server that browsers join by, each with a handshake of its own.
+pub fn check_own_certificate(check: Check, url: &str) -> Finding {
+    match check_certificate(check, url) {
+        good if good.outcome == Outcome::Ok && probe::has_rsa_key(url) => check.warn(
+            "its key is RSA, which adds about 0.9 ms of processor time to each browser's join: more than all the rest",
+            "Get a certificate with an ECDSA P-256 key, as --domain does.",
+        ),
+        finding => finding,
     }
 }
 

@@ -16,7 +16,11 @@ const NOT_ON_443: (&str, &str) = ("viewer https-only", "cannot reach 11.1.0.2:73
 
 /// Has a private authority issue `crt` and `key`.
 pub fn issue(rig: &Rig, name: &str, days: u32) {
-    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    issue_with_key(rig, name, days, "ec -pkeyopt ec_paramgen_curve:P-256");
+}
+
+fn issue_with_key(rig: &Rig, name: &str, days: u32, key: &str) {
+    let request = format!("req -x509 -newkey {key} -nodes");
     let authority = format!("{request} -subj /CN=authority -keyout ca.key -out ca.crt -days 90");
     let leaf = format!(
         "{request} -subj /CN={name} -CA ca.crt -CAkey ca.key -keyout key -out crt -days {days} \
@@ -94,6 +98,19 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
         assert_only(check(), &[("origin certificate", "another name"), NO_VIDEO_BY_HTTPS]);
         server.sh("nft add rule inet wall in udp dport 443 drop");
         assert!(check()["origin udp"].starts_with("failed"));
+    });
+}
+
+#[test]
+fn it_says_that_an_rsa_certificate_is_costly() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("50mbit"));
+        internet.set_names("11.1.0.2 live.test");
+        issue_with_key(&rig, "live.test", 60, "rsa:2048");
+        let origin = origin_on(&server, &rig, &format!("--cap 20Mbit {TLS}"));
+        origin.wait_to_say("no_input");
+        let found = problems(&internet.server("50mbit"), &rig, "data/link");
+        assert!(found["origin certificate"].starts_with("warning: its key is RSA"), "{found:#?}");
     });
 }
 

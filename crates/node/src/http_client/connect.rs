@@ -8,6 +8,7 @@ use swarmcast_proto::StreamUrl;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
@@ -72,10 +73,14 @@ pub(super) async fn connect_with(
     url: &Uri,
     tls: impl FnOnce() -> TlsConnector,
 ) -> io::Result<Box<dyn Stream>> {
+    Ok(match is_secure(url) {
+        true => Box::new(connect_tls(url, tls()).await?),
+        false => Box::new(connect_tcp(url).await?),
+    })
+}
+
+pub(super) async fn connect_tls(url: &Uri, tls: TlsConnector) -> io::Result<TlsStream<TcpStream>> {
     let stream = connect_tcp(url).await?;
-    if !is_secure(url) {
-        return Ok(Box::new(stream));
-    }
     let name = ServerName::try_from(host_of(url).to_owned()).map_err(io::Error::other)?;
-    Ok(Box::new(tls().connect(name, stream).await?))
+    tls.connect(name, stream).await
 }

@@ -13,11 +13,12 @@ use hyper_util::rt::TokioIo;
 use tokio_rustls::rustls::client::WebPkiServerVerifier;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, UnixTime, alg_id};
+use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::time_provider::TimeProvider;
 use tokio_rustls::rustls::{CertificateError, Error};
 
-use super::connect::{connect, connect_with, tls_config, trusted_roots};
+use super::connect::{TLS, connect, connect_tls, connect_with, tls_config, trusted_roots};
 pub use super::connect::{origin_url, origin_url_for};
 use super::get_request;
 use crate::clock;
@@ -143,6 +144,17 @@ pub fn certificate_after(url: &str, time: Duration) -> Certificate {
         return Certificate::Good;
     };
     error.get_ref().and_then(|it| it.downcast_ref()).map_or(Certificate::None, verdict_of)
+}
+
+/// Whether the server at an HTTPS `url` shows a trusted certificate whose key is RSA.
+pub fn has_rsa_key(url: &str) -> bool {
+    let key = || {
+        let stream = block_on(TIMEOUT, connect_tls(&url.parse().ok()?, TLS.clone())).ok()?;
+        let own = stream.get_ref().1.peer_certificates()?.first()?;
+        Some(ParsedCertificate::try_from(own).ok()?.subject_public_key_info())
+    };
+    let rsa = alg_id::RSA_ENCRYPTION;
+    key().is_some_and(|key| key.windows(rsa.len()).any(|it| it == &rsa[..]))
 }
 
 /// Judges the PEM chain in `file` as an app would that was shown it by `host`.

@@ -58,6 +58,8 @@ impl Hand {
 struct Shown {
     tab: SocketAddr,
     is_for_children: bool,
+    /// Only a deck with cards can say.
+    changes_ports: Option<bool>,
     time: Instant,
     hand: Hand,
 }
@@ -89,6 +91,7 @@ pub(super) struct Dealer {
 
 impl Dealer {
     pub fn on_deck(&mut self, now: Instant, tab: SocketAddr, mut deck: Deck) {
+        let changes_ports = (!deck.cards.is_empty()).then_some(deck.changes_ports);
         // A parent that is not where its card says may still be called by signals, which a tab rations.
         let is_for_children = deck.is_for_children;
         deck.cards.retain_mut(|it| {
@@ -102,7 +105,12 @@ impl Dealer {
             None => hand.take_in(deck),
         }
         self.shown.drain(..self.shown.len().saturating_sub(MAX_SHOWN - 1));
-        self.shown.push_back(Shown { tab, is_for_children, time: now, hand });
+        self.shown.push_back(Shown { tab, is_for_children, changes_ports, time: now, hand });
+    }
+
+    /// What the deck that a `tab` has just shown says of its NAT.
+    pub fn changes_ports(&self, tab: SocketAddr) -> Option<bool> {
+        self.shown.iter().rfind(|it| it.tab == tab)?.changes_ports
     }
 
     fn shown_by(&mut self, now: Instant, purpose: (SocketAddr, bool)) -> Option<&mut Hand> {

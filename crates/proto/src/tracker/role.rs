@@ -14,7 +14,7 @@ use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, CredentialProof, Headcount, PeerResponse, ProvenAddress, RequestHeader,
-    TrackerMessage, Versions,
+    ScreenReport, TrackerMessage, Versions,
 };
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, TimeDelta, inbound};
 
@@ -106,7 +106,10 @@ impl Tracker {
             self.shedder.attribute(from, priority, bytes, 0);
         } else if is_proven {
             let load = self.shedder.load();
-            let surveyed = header.screen.and_then(|it| self.survey.note(now, from, it));
+            let changes_ports =
+                client.holds_socket().then(|| self.dealer.changes_ports(from)).flatten();
+            let report = header.screen.map(|it| ScreenReport { changes_ports, ..it });
+            let surveyed = report.and_then(|it| self.survey.note(now, from, it));
             self.serve(
                 Request { now, from, header, priority, load, surveyed },
                 (payload, bytes),

@@ -187,7 +187,7 @@ impl Survey {
         // A tab that starts afresh keeps its address. Reports a little out of order do not look so.
         let has_restarted = time(report.session) + ABSENCE < time(seat.report.session);
         if id.viewer != seat.viewer || has_restarted {
-            (seat.viewer, seat.leaves) = (id.viewer, now);
+            (seat.viewer, seat.leaves, seat.report.changes_ports) = (id.viewer, now, None);
             seat.is_starting = now - time(report.session) >= self.on_air;
         } else if report.session < seat.report.session {
             return Some(id);
@@ -195,7 +195,9 @@ impl Survey {
             let more = time(report.frozen.wrapping_sub(seat.report.frozen));
             seat.frozen = (seat.frozen + more).min(MAX_FROZEN);
         }
-        (seat.report, seat.leaves) = (report, seat.leaves.max(now + ABSENCE));
+        let changes_ports = report.changes_ports.or(seat.report.changes_ports);
+        (seat.report, seat.leaves) =
+            (ScreenReport { changes_ports, ..report }, seat.leaves.max(now + ABSENCE));
         if let Some(wait) = report.first_picture.map(time) {
             seat.end_start(Start::Shown(wait));
         } else if time(report.session) > self.params.start_timeout {

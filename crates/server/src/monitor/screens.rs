@@ -166,6 +166,7 @@ pub struct ScreenFigures {
     /// The share of watching that is frozen.
     pub frozen: Option<f64>,
     playing: Option<f64>,
+    changed_ports: Option<f64>,
     first_pictures: Distribution,
     ages: Distribution,
 }
@@ -186,6 +187,10 @@ impl ScreenFigures {
             starts: (starts, mean(|it| it.start.is_some(), has_failed)),
             frozen: mean(|it| picture_age(it).is_some(), |it| it.frozen),
             playing: mean(wants_picture, |it| (it.report.viewing == Viewing::Playing).into()),
+            changed_ports: mean(
+                |it| it.is_present && it.report.changes_ports.is_some(),
+                |it| (it.report.changes_ports == Some(true)).into(),
+            ),
             first_pictures: Distribution::of(respondents, |it| match it.start? {
                 Start::Shown(wait) => Some(wait.as_secs_f64()),
                 Start::Failed(_) => None,
@@ -207,6 +212,7 @@ impl ScreenFigures {
             ("first_picture_p95_seconds", "The wait of the slowest 5%", waits.quantile(0.95)),
             ("picture_age_median_seconds", "The age of the median picture", ages.quantile(0.5)),
             ("picture_age_p95_seconds", "The age of the oldest 5%", ages.quantile(0.95)),
+            ("changed_ports_ratio", "Browsers whose NAT changes ports", self.changed_ports),
         ]
         .map(|(name, help, value)| Figure { name, help, value })
         .into()

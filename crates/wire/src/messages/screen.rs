@@ -69,6 +69,8 @@ wire_struct! {
         pub rendition: u8 as Bits<3>,
         /// It is a page in a browser.
         pub is_browser: bool,
+        /// Whether its deck said that its NAT changes ports. The tracker fills this in, for the origin.
+        pub changes_ports: Option<bool>,
         /// The time since it asked to watch. It stops at its largest value.
         pub session: u16,
         /// How long it took to show a picture, if it has.

@@ -116,7 +116,7 @@ prop_compose! {
         let sample = QoeReport { played, missed, delay, waited_cs };
         let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
         let (viewing, path) = (Viewing::ALL[usize::from(delay) % 11], DeliveryPath::ALL[usize::from(delay) % 4]);
-        let screen = admitted.then_some(ScreenReport { viewing, path, nat: reach.nat, rendition: delay % 8, is_browser: lagging, session: age_s, first_picture: upload_lanes, frozen: missed, picture_age: distance });
+        let screen = admitted.then_some(ScreenReport { viewing, path, nat: reach.nat, rendition: delay % 8, is_browser: lagging, changes_ports: lagging.then_some(provisional), session: age_s, first_picture: upload_lanes, frozen: missed, picture_age: distance });
         RequestHeader { card: nat_untested.then_some(StandingCard { fingerprint: [delay; 32], secret: [distance; 16] }), list: ListVersion { serial: age_s.into(), ..Default::default() }, is_one_of_few: provisional, is_imputed: admitted && lagging, screen, on_edge: delay % 2 == 1, wants_lanes: delay % 4 == 1, no_peers: lagging && !admitted, versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }

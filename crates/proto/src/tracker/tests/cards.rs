@@ -203,6 +203,21 @@ fn a_native_parents_card_follows_from_its_standing_one_and_it_is_told_only_to_op
 }
 
 #[test]
+fn the_dashboards_sample_remembers_whose_nat_changes_ports() {
+    let mut rig = Rig::new(false);
+    let header = |token| RequestHeader { screen: Some(Default::default()), ..header(token) };
+    for (number, changes_ports) in [(1, Some(true)), (2, Some(false)), (3, None)] {
+        let shown = changes_ports.map(|it| Deck { changes_ports: it, ..deck(true, 0..2, &[]) });
+        rig.announce(tab(number), header(number.into()), shown);
+        rig.announce(tab(number), header(number.into()), Some(deck(true, 0..0, &[])));
+    }
+    let sample = rig.tracker.survey.poll(rig.now).respondents;
+    let mut said = Vec::from_iter(sample.iter().map(|it| it.report.changes_ports));
+    said.sort();
+    assert_eq!(said, [None, Some(false), Some(true)]);
+}
+
+#[test]
 fn in_a_rush_a_parent_whose_cards_have_run_out_is_named_no_more() {
     let mut rig = Rig::new(false);
     for _ in 0..20 {

@@ -57,6 +57,7 @@ export const groupColumns = {
   "First picture, median / 95%": (it) =>
     pair(it.first_picture_median_seconds, it.first_picture_p95_seconds),
   "Age, median / 95%": (it) => pair(it.picture_age_median_seconds, it.picture_age_p95_seconds),
+  "NAT changes ports": (it) => known(percent, it.changed_ports_ratio),
 };
 
 const REASONS = {
