@@ -38,7 +38,8 @@ impl EarlyChecks {
 
     /// Opens the ticket in a `datagram`. Returns whether there was one to try.
     pub fn prepare(&self, datagram: &[u8]) -> bool {
-        let message = unconnected_payload(datagram).and_then(TrackerMessage::parse);
+        let payload = unconnected_payload(datagram).filter(|it| !TrackerMessage::is_deck(it));
+        let message = payload.and_then(TrackerMessage::parse);
         let Some(TrackerMessage::SealedRequest(header, sealed)) = message else { return false };
         self.open_early(&sealed, header.cookie);
         true

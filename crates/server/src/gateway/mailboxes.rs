@@ -43,6 +43,14 @@ struct State {
     has_shown_ticket: bool,
 }
 
+/// How long a reply may wait.
+pub(super) struct Wait {
+    /// For anything to say.
+    pub hold: TimeDelta,
+    /// See [`Mailbox::gather`].
+    pub gather: TimeDelta,
+}
+
 /// One request's turn at a tab's mailbox.
 pub(super) struct Reader<'a> {
     tab: &'a Tab,
@@ -93,8 +101,9 @@ impl Tab {
     }
 
     /// A POST has come. Any earlier one ends at once.
-    pub fn on_post(&self, now: Instant, hold: TimeDelta, datagrams: &[Vec<u8>]) -> Reader<'_> {
-        let mut state = self.state.lock();
+    pub fn on_post(&self, now: Instant, wait: Wait, datagrams: &[Vec<u8>]) -> Reader<'_> {
+        let (mut state, Wait { hold, gather }) = (self.state.lock(), wait);
+        state.mailbox.gather = gather;
         state.mailbox.on_post(now, hold, datagrams);
         (state.reader, state.is_read) = (state.reader + 1, true);
         state.waker.take().into_iter().for_each(Waker::wake);

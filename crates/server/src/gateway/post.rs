@@ -7,14 +7,19 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
 use hyper::{StatusCode, header};
 use swarmcast_node::clock;
+use swarmcast_proto::TimeDelta;
 use swarmcast_proto::edge::head_start;
 use swarmcast_proto::webrtc::{Mailbox, Post, Reply, may_go_by_http, put_part, tab_address};
 use tokio::time::timeout;
 
 use super::door::Door;
 use super::first_objects::first_objects;
+use super::mailboxes::Wait;
 use super::{READ_TIMEOUT, Response};
 use crate::tcp::Connection;
+
+/// A fully busy thread lets a listening tab's children gather for this long. A link opens that much later.
+const LONGEST_GATHER: TimeDelta = TimeDelta::millis(200);
 
 /// Who has posted, and on what.
 pub(super) struct Poster<'a> {
@@ -47,7 +52,8 @@ pub(super) async fn answer(
         return Err(StatusCode::SERVICE_UNAVAILABLE);
     }
     let tab = mailboxes.open(now, address, caller);
-    let reader = tab.on_post(now, hold, &datagrams);
+    let gather = LONGEST_GATHER.scaled(connection.need_for_batching());
+    let reader = tab.on_post(now, Wait { hold, gather }, &datagrams);
     door.give_to_driver(&tab, datagrams, connection);
     let replaced = Reply { datagrams: Vec::new(), keep: Some(Mailbox::LINGER) };
     let Reply { datagrams, keep } = reader.reply().await.unwrap_or(replaced);

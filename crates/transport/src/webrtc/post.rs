@@ -3,8 +3,8 @@
 //! A request and its reply each carry a few datagrams. A tracker cannot call a tab, so one that
 //! expects to be called leaves a request waiting.
 
+use super::SOCKET_IDLE_TIMEOUT;
 use super::address::TabSecret;
-use super::{SOCKET_IDLE_TIMEOUT, is_signal};
 use crate::connection::unconnected_payload;
 use crate::wire::TrackerMessage;
 use crate::{Instant, TimeDelta};
@@ -90,7 +90,11 @@ pub struct Reply {
 
 /// What waits at a tracker for one tab, and when its POST is to be answered.
 pub struct Mailbox {
+    /// How long news that the tab has not asked for waits for more. A busy server saves requests so.
+    pub gather: TimeDelta,
     waiting: Vec<Vec<u8>>,
+    first_came: Instant,
+    is_listening: bool,
     /// The POST's datagrams that the tracker has yet to handle, and when it came.
     unhandled: usize,
     posted: Instant,
@@ -105,7 +109,10 @@ pub struct Mailbox {
 impl Default for Mailbox {
     fn default() -> Self {
         Self {
+            gather: TimeDelta::ZERO,
             waiting: Vec::new(),
+            first_came: Instant::LONG_AGO,
+            is_listening: false,
             unhandled: 0,
             posted: Instant::LONG_AGO,
             awaits_time: false,
@@ -125,8 +132,9 @@ impl Mailbox {
     /// A POST has come with these `datagrams`, which the driver gives to the tracker.
     pub fn on_post(&mut self, now: Instant, hold: TimeDelta, datagrams: &[Vec<u8>]) {
         let mut payloads = datagrams.iter().filter_map(|it| unconnected_payload(it));
-        let has_request = datagrams.iter().any(|it| !is_signal(it));
+        let has_request = payloads.clone().any(|it| !TrackerMessage::is_deck(it));
         self.awaits_time = payloads.any(TrackerMessage::is_time_request);
+        self.is_listening = !has_request;
         self.hold_ends = now + if has_request { hold.max(PATIENCE) } else { hold };
         (self.unhandled, self.posted) = (self.unhandled + datagrams.len(), now);
     }
@@ -140,6 +148,9 @@ impl Mailbox {
     pub fn push(&mut self, now: Instant, datagram: &[u8]) {
         if self.waiting.len() == MAX_WAITING {
             return;
+        }
+        if self.waiting.is_empty() {
+            self.first_came = now;
         }
         self.waiting.push(datagram.to_vec());
         let payload = unconnected_payload(datagram);
@@ -164,6 +175,7 @@ impl Mailbox {
             Some(ends) => ends,
             None if self.waiting.is_empty() => self.hold_ends,
             None if self.awaits_time => self.posted + PATIENCE,
+            None if self.is_listening => self.hold_ends.min(self.first_came + self.gather),
             None => self.posted,
         }
     }
@@ -213,6 +225,15 @@ mod tests {
         assert_eq!(mailbox(vec![4, 2], &[answer(0, false)]).due(), at(0));
         assert_eq!(mailbox(vec![4, 2], &[]).due(), at(0) + PATIENCE);
         assert_eq!(mailbox(time, &[answer(0, false)]).due(), at(0) + PATIENCE);
+    }
+
+    #[test]
+    fn a_tab_that_listens_to_a_busy_server_hears_of_several_children_at_once() {
+        let mut mailbox = Mailbox { gather: TimeDelta::millis(200), ..Mailbox::default() };
+        mailbox.on_post(at(0), TimeDelta::secs(2), &[]);
+        assert_eq!(mailbox.due(), at(2_000));
+        [300, 400].into_iter().for_each(|ms| mailbox.push(at(ms), &[15]));
+        assert_eq!((mailbox.due(), mailbox.take(at(500)).datagrams.len()), (at(500), 2));
     }
 
     #[test]

@@ -33,8 +33,8 @@ pub fn may_go_by_http(datagram: &[u8]) -> bool {
 /// Writes TCP's round trip into a request, since a new tab has yet to measure it and is matched by it.
 /// A request with a MAC is left as it is. Its tab has been here for several round trips.
 pub fn with_distance(datagram: Vec<u8>, rtt: TimeDelta) -> Vec<u8> {
-    let payload =
-        unconnected_payload(&datagram).filter(|it| TrackerMessage::split_mac(it).is_none());
+    let payload = unconnected_payload(&datagram)
+        .filter(|it| !TrackerMessage::is_deck(it) && TrackerMessage::split_mac(it).is_none());
     let Some(mut message) = payload.and_then(TrackerMessage::parse) else {
         return datagram;
     };

@@ -74,9 +74,14 @@ impl Description {
 
     /// Whether it fits the wire, and holds nothing that could end a line of SDP.
     pub fn is_valid(&self) -> bool {
+        // With no branch for each byte, since a password's are random.
+        let is_allowed = |byte: u8| {
+            let is_letter = (byte | 0x20).wrapping_sub(b'a') < 26;
+            is_letter | (b'-'..=b':').contains(&byte) | (byte == b'+')
+        };
         let is_word = |text: &String| {
             (1..=Self::MAX_TEXT).contains(&text.len())
-                && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"+/.:-".contains(&it))
+                && text.bytes().fold(true, |all, it| all & is_allowed(it))
         };
         let hosts = self.candidates.iter().map(|candidate| &candidate.host);
         self.candidates.len() <= Self::MAX_CANDIDATES
