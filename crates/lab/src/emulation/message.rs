@@ -1,12 +1,13 @@
-//! What the orchestrator and a node's process tell each other, as lines of JSON on a pipe.
+//! What the orchestrator and a node's process tell each other, on a pipe.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::Instant;
 
+use super::envelope::Directory;
 use super::load::{Lateness, Usage};
 use super::machines::ClusterConfig;
 use crate::metrics::Traffic;
@@ -21,8 +22,7 @@ pub struct WorkerSetup {
     pub seed: u64,
     /// What the machine's monotonic clock reads as the run begins.
     pub zero_us: i64,
-    /// The real port on which every host listens, each at a loopback address of its own.
-    pub port: u16,
+    pub directory: Directory,
     /// The `swarmcast` that the servers run.
     pub program: PathBuf,
     /// The folder for the servers' files.
@@ -105,14 +105,29 @@ impl Reading {
     }
 }
 
-/// Writes a line in one piece, so that a kill is unlikely to leave half of it.
-pub fn write(pipe: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
-    let mut line = serde_json::to_vec(message)?;
-    line.push(b'\n');
-    pipe.write_all(&line)
+/// Adds a message, after its length, to what will be written to a pipe.
+pub fn encode(message: &impl Serialize, out: &mut Vec<u8>) {
+    let start = out.len() + size_of::<u32>();
+    out.resize(start, 0);
+    postcard::to_io(message, &mut *out).expect("every message can be written to memory");
+    let len = (out.len() - start) as u32;
+    out[start - size_of::<u32>()..start].copy_from_slice(&len.to_le_bytes());
 }
 
-/// The messages in a pipe, until it closes or its writer is killed in the middle of one.
-pub fn read<T: DeserializeOwned>(pipe: impl Read) -> impl Iterator<Item = T> {
-    BufReader::new(pipe).lines().map_while(|line| serde_json::from_str(&line.ok()?).ok())
+/// Writes a message in one piece, so that a kill is unlikely to leave half of it.
+pub fn write(pipe: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    encode(message, &mut bytes);
+    pipe.write_all(&bytes)
+}
+
+/// The messages in a buffered pipe, until it closes or its writer is killed in the middle of one.
+pub fn read<T: DeserializeOwned>(mut pipe: impl Read) -> impl Iterator<Item = T> {
+    let (mut len, mut bytes) = ([0; size_of::<u32>()], Vec::new());
+    std::iter::from_fn(move || {
+        pipe.read_exact(&mut len).ok()?;
+        bytes.resize(u32::from_le_bytes(len) as usize, 0);
+        pipe.read_exact(&mut bytes).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    })
 }

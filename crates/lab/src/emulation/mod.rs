@@ -6,6 +6,7 @@
 //! notifications pass the orchestrator, which keeps them in a record. The report is worked out from
 //! that record and the origins' logs.
 
+mod bundles;
 mod envelope;
 mod evaluator;
 mod lab_clock;
@@ -15,6 +16,7 @@ mod message;
 mod orchestrator;
 mod origin_logs;
 mod packaged;
+mod packs;
 mod process;
 mod process_group;
 mod record;

@@ -10,9 +10,11 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::envelope::Directory;
 use super::lab_clock::LabClock;
 use super::machines::{Part, RecordHeader, Share};
 use super::message::{Notification, Operation, Reading, StartState, WorkerSetup};
+use super::packs::Packs;
 use super::process_group::ProcessGroup;
 use super::record::{Incarnation, Record};
 use super::server_folder::ServerFolder;
@@ -106,16 +108,16 @@ impl<'w> Orchestrator<'w> {
         let program = find_program(options.program.as_deref()).map_err(RunError::Program)?;
         let place = share.map_or((0, 1), |share| (share.host, share.hosts.count()));
         let placement = Placement::new(world, place.1);
-        let join = |share| {
-            Part::join(share, placement, RecordHeader::digest(text, seed), port, is_interrupted)
-        };
+        let packs = Packs::new(world, placement, options.viewers_per_process);
+        let (directory, digest) = (Directory { port, packs }, RecordHeader::digest(text, seed));
+        let join = |share| Part::join(share, placement, digest, directory, is_interrupted);
         let part = share.map(join).transpose()?;
         let zero = part.as_ref().map_or_else(|| clock::now() + HEAD_START, |part| part.zero);
         let setup = WorkerSetup {
             scenario: text.into(),
             seed,
             zero_us: zero.as_micros(),
-            port,
+            directory,
             program,
             servers: folder.path().into(),
             cluster: part.as_ref().map(|part| part.cluster.clone()),
@@ -124,7 +126,7 @@ impl<'w> Orchestrator<'w> {
         Ok(Self {
             world,
             clock,
-            process_group: ProcessGroup::new(world, setup, options.viewers_per_process),
+            process_group: ProcessGroup::new(setup),
             folder,
             hosts: hosts_after(world, part.as_ref().map(Part::recorded)),
             record: Record::default(),

@@ -1,9 +1,7 @@
-//! The processes of a run: which one has which host, and how an operation reaches it.
+//! The processes of a run, and how an operation reaches it.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use rustix::process::Signal;
@@ -11,18 +9,14 @@ use rustix::process::Signal;
 use super::RunError;
 use super::load::{Cost, Usage};
 use super::message::{Notification, Operation, WorkerCommand, WorkerSetup};
+use super::packs::Packs;
 use super::process::{InboxItem, Process};
-use crate::network::{HostId, World};
+use crate::network::HostId;
 
 /// Dropping it kills every process.
 pub struct ProcessGroup {
     setup: WorkerSetup,
-    /// The hosts before and after these are servers.
-    viewers: Range<u32>,
-    viewers_per_process: usize,
-    /// How many processes the viewers are assigned to, round-robin, so that all are equally busy.
-    /// It counts those of other machines too.
-    packs: u32,
+    packs: Packs,
     /// By the first of their hosts.
     members: BTreeMap<HostId, Member>,
     /// For every process that was ever started, by serial number.
@@ -47,17 +41,11 @@ struct Account {
 }
 
 impl ProcessGroup {
-    pub fn new(world: &World, setup: WorkerSetup, viewers_per_process: NonZeroUsize) -> Self {
+    pub fn new(setup: WorkerSetup) -> Self {
         let (post, inbox) = mpsc::channel();
-        let machines =
-            setup.cluster.as_ref().map_or(1, |it| it.placement.viewers_machines()) as usize;
-        let packs_each = world.viewers().len().div_ceil(viewers_per_process.get() * machines);
-        let first_viewer = 1 + world.trackers().len() as u32;
         Self {
+            packs: setup.directory.packs,
             setup,
-            viewers: first_viewer..first_viewer + world.viewers().len() as u32,
-            viewers_per_process: viewers_per_process.get(),
-            packs: (packs_each * machines) as u32,
             members: BTreeMap::new(),
             accounts: Vec::new(),
             peak_resident_bytes: 0,
@@ -70,10 +58,8 @@ impl ProcessGroup {
     /// Does it with a signal if the host has a process to itself and a signal can do it.
     /// A crashed server is gone, and all its notifications are in the inbox, when this returns.
     pub fn carry_out(&mut self, host: HostId, operation: Operation) -> io::Result<()> {
-        let Range { start, end } = self.viewers;
-        let nth_viewer = host.0.checked_sub(start).filter(|_| host.0 < end);
-        let first = nth_viewer.map_or(host, |nth| HostId(start + nth % self.packs));
-        let is_alone = nth_viewer.is_none() || self.viewers_per_process == 1;
+        let (first, is_server) = (self.packs.first_with(host), !self.packs.is_viewer(host));
+        let is_alone = is_server || self.packs.size == 1;
         if matches!(operation, Operation::Start(_))
             && (is_alone || !self.members.contains_key(&first))
         {
@@ -85,14 +71,14 @@ impl ProcessGroup {
         let command = WorkerCommand { host: host.0, operation };
         match operation {
             _ if *may_end => Ok(()),
-            Operation::Crash if nth_viewer.is_none() => {
+            Operation::Crash if is_server => {
                 *may_end = true;
                 member.process.command(command)?;
                 member.process.wait()?;
                 self.members.remove(&first);
                 Ok(())
             }
-            _ if nth_viewer.is_none() => member.process.command(command),
+            _ if is_server => member.process.command(command),
             // Waiting for each to die would spread a mass crash over a noticeable time.
             Operation::Leave | Operation::Crash if is_alone => {
                 *may_end = true;
@@ -160,7 +146,7 @@ impl ProcessGroup {
         let own = Usage::of_this_process();
         Cost {
             processes: self.accounts.len(),
-            viewers_per_process: self.viewers_per_process,
+            viewers_per_process: self.packs.size,
             cpu_s: own.cpu_s + self.accounts.iter().map(|account| account.usage.cpu_s).sum::<f64>(),
             peak_resident_bytes: own.resident_bytes + self.peak_resident_bytes,
         }
@@ -170,7 +156,7 @@ impl ProcessGroup {
 /// A killed gateway would leave its server writing for a moment, in a folder that is being deleted.
 impl Drop for ProcessGroup {
     fn drop(&mut self) {
-        let is_server = |host: &HostId| !self.viewers.contains(&host.0);
+        let is_server = |host: &HostId| !self.packs.is_viewer(*host);
         for server in self.members.keys().copied().filter(is_server).collect::<Vec<_>>() {
             let _ = self.carry_out(server, Operation::Crash);
         }

@@ -20,8 +20,8 @@ pub(super) use part::{ClusterConfig, Part};
 use record_file::RecordFile;
 pub(super) use record_file::RecordHeader;
 use swarmcast_node::clock;
-pub(super) use tunnel::READ_GAP;
 
+use super::bundles::LONGEST_LOCAL;
 use crate::scenario::{Fault, FaultKind, Pick, Scenario};
 
 /// This machine's part in a run on many.
@@ -42,9 +42,11 @@ pub struct Share {
     /// The folder for this machine's record and its servers' files, which `merge` reads
     #[arg(long, value_name = "DIR", required = false)]
     pub record: PathBuf,
-    /// Let packets for the same machine share a datagram, within their emulated delay
-    #[arg(long)]
-    pub bundle: bool,
+    /// Let packets for the same machine share a datagram of up to this size, within their emulated delay
+    #[arg(long, value_name = "BYTES", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "1472")]
+    #[arg(value_parser = clap::value_parser!(u16).range(1_472..=LONGEST_LOCAL as i64))]
+    pub bundle: Option<u16>,
 }
 
 impl Share {

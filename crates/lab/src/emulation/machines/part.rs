@@ -8,6 +8,7 @@ use super::rendezvous::meet;
 use super::tunnel::InterHostTunnel;
 use super::{RecordFile, RecordHeader, Share};
 use crate::emulation::RunError;
+use crate::emulation::envelope::Directory;
 use crate::emulation::lab_clock::LabClock;
 use crate::emulation::record::{Incarnation, Record};
 use crate::network::Placement;
@@ -36,12 +37,12 @@ pub struct Part {
 }
 
 impl Part {
-    /// Returns shortly before the run begins. This machine's hosts will listen on `port`.
+    /// Returns shortly before the run begins.
     pub fn join(
         share: &Share,
         placement: Placement,
         scenario: u64,
-        port: u16,
+        directory: Directory,
         is_interrupted: impl Fn() -> bool,
     ) -> Result<Self, RunError> {
         let (machine, machines) = (share.host, share.hosts.count());
@@ -53,7 +54,7 @@ impl Part {
         let clock_sync =
             meet(&mut outer, share, &header, is_interrupted).map_err(RunError::Setup)?;
         let clock = LabClock::starting_at(clock_sync.zero);
-        let tunnel = InterHostTunnel::open(outer, share, placement, &header, clock, port)
+        let tunnel = InterHostTunnel::open(outer, share, placement, &header, clock, directory)
             .map_err(RunError::Setup)?;
         Ok(Self {
             zero: clock_sync.zero,

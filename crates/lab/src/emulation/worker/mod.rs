@@ -5,14 +5,15 @@
 
 mod fetcher;
 mod ip;
+mod port;
 mod program;
 mod server;
+mod signatures;
 mod socket;
 mod viewer;
 
-use std::collections::BTreeMap;
 use std::error::Error;
-use std::io::{self, BufRead};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, TryRecvError};
@@ -20,8 +21,10 @@ use std::thread;
 use std::time::Duration;
 
 use program::{Notifications, Program, WorkerContext};
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use server::ServerProgram;
+use swarmcast_node::COALESCING_INTERVAL;
 use swarmcast_proto::{Instant, TimeDelta};
 use viewer::ViewerProgram;
 
@@ -39,6 +42,12 @@ const SAMPLE_EVERY: TimeDelta = TimeDelta::millis(500);
 /// How long the notifications of viewers that share a process may wait. No fault kills such a
 /// process, and each write wakes the orchestrator.
 const SHARED_NOTIFICATIONS_WAIT: TimeDelta = TimeDelta::millis(50);
+/// Viewers that share a process would overflow its socket in a tick, so it is read this often.
+const SHARED_READ_GAP: TimeDelta = TimeDelta::millis(2);
+/// The clock is read after this many viewers' turns, to see whether that gap has passed.
+const TURNS_IN_A_ROW: usize = 8;
+/// This many viewers fill huge pages, and are a tenth cheaper on them.
+const LARGE_PACK: usize = 32;
 
 type Fallible<T = ()> = Result<T, Box<dyn Error>>;
 
@@ -51,21 +60,29 @@ pub fn run() -> Fallible {
 
     let setup: WorkerSetup = read_one()?;
     let world = World::new(&Scenario { seed: setup.seed, ..setup.scenario.parse()? });
-    let context = WorkerContext::new(&world, setup);
+    // The first command starts a program. A server must be started before there is a second thread.
+    let first: WorkerCommand = read_one()?;
+    let packs = setup.directory.packs;
+    let has_viewers = packs.is_viewer(HostId(first.host));
+    let _remembering = has_viewers.then(signatures::remember);
+    if has_viewers && packs.size >= LARGE_PACK {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+    let context = WorkerContext::new(&world, setup, HostId(first.host))?;
     let mut worker = Worker {
         context: &context,
-        slots: BTreeMap::new(),
+        slots: Vec::new(),
+        places: FxHashMap::default(),
         notifications: Notifications::default(),
+        tick: if has_viewers { COALESCING_INTERVAL } else { TimeDelta::ZERO },
+        next_sweep: Instant::LONG_AGO,
     };
-    // The first command starts a program. A server must be started before there is a second thread.
-    worker.obey(read_one()?)?;
+    worker.obey(first)?;
     worker.run(&read_commands(), &told_to_leave)
 }
 
 fn read_one<T: DeserializeOwned>() -> Fallible<T> {
-    let mut line = String::new();
-    io::stdin().lock().read_line(&mut line)?;
-    Ok(serde_json::from_str(&line)?)
+    Ok(message::read(io::stdin()).next().ok_or("the orchestrator has gone")?)
 }
 
 fn read_commands() -> Receiver<WorkerCommand> {
@@ -80,14 +97,20 @@ fn read_commands() -> Receiver<WorkerCommand> {
 
 struct Worker<'w> {
     context: &'w WorkerContext<'w>,
-    slots: BTreeMap<HostId, HostSlot<'w>>,
+    /// `None` while a host has no program.
+    slots: Vec<Option<HostSlot<'w>>>,
+    /// Each host's slot.
+    places: FxHashMap<HostId, usize>,
     notifications: Notifications,
+    /// A program runs at most once in this long, as the shipped driver has it.
+    tick: TimeDelta,
+    next_sweep: Instant,
 }
 
 struct HostSlot<'w> {
     program: Box<dyn Program<'w> + 'w>,
-    /// Never, while it is paused.
-    due: Instant,
+    /// `None` while it is frozen.
+    due: Option<Instant>,
 }
 
 impl<'w> Worker<'w> {
@@ -114,7 +137,8 @@ impl<'w> Worker<'w> {
             }
         }
         if told_to_leave.load(Ordering::Relaxed) {
-            self.slots.values_mut().for_each(|slot| slot.program.say_goodbye());
+            self.slots.iter_mut().flatten().for_each(|slot| slot.program.say_goodbye());
+            self.exchange()?;
         }
         self.sample();
         self.slots.clear();
@@ -127,38 +151,78 @@ impl<'w> Worker<'w> {
         matches!(operation, Operation::Crash) && self.context.world.group_of(HostId(host)).is_none()
     }
 
-    /// Runs the programs that are due, and says when the next one is.
+    /// Does what is due, and says when there may be more.
     fn poll(&mut self) -> Fallible<Instant> {
-        let now = self.context.clock.now();
-        let is_due = |slot: &&mut HostSlot| slot.due <= now;
-        let mut due = Vec::with_capacity(self.slots.len());
-        due.extend(self.slots.values_mut().filter(is_due));
-        for turn in 0..due.len() {
+        self.exchange()?;
+        let clock = self.context.clock;
+        if self.next_sweep <= clock.now() {
+            self.next_sweep = (self.next_sweep + self.tick).max(clock.now());
+            self.sweep()?;
+        }
+        Ok(match self.slots.as_slice() {
+            [Some(HostSlot { due: Some(due), .. })] if self.tick == TimeDelta::ZERO => *due,
+            [_] => self.next_sweep,
+            _ => self.next_sweep.min(clock.now() + SHARED_READ_GAP),
+        })
+    }
+
+    /// Gives a turn to each program that has something to do.
+    fn sweep(&mut self) -> Fallible {
+        let clock = self.context.clock;
+        let (mut now, mut exchanged) = (clock.now(), clock.now());
+        for turn in 0..self.slots.len() {
             // A hundred viewers are more than the cache holds.
-            if let Some(HostSlot { program, .. }) = due.get(turn + 2) {
+            if let Some(Some(HostSlot { program, .. })) = self.slots.get(turn + 2) {
                 prefetch::for_reading(&**program, size_of_val(&**program));
             }
-            if let Some(next) = due.get_mut(turn + 1) {
+            if let Some(Some(next)) = self.slots.get_mut(turn + 1) {
                 next.program.socket().prefetch();
             }
-            due[turn].due = due[turn].program.poll(&mut self.notifications)?;
+            if let Some(HostSlot { program, due: Some(due) }) = &mut self.slots[turn]
+                && *due <= now
+            {
+                *due = program.poll(&mut self.notifications)?;
+            }
+            if (turn + 1) % TURNS_IN_A_ROW == 0 {
+                now = clock.now();
+                if now - exchanged >= SHARED_READ_GAP {
+                    exchanged = now;
+                    self.exchange()?;
+                }
+            }
         }
-        Ok(self.slots.values().map(|slot| slot.due).fold(Instant::NEVER, Instant::min))
+        Ok(self.exchange()?)
+    }
+
+    /// Sends what the programs have sent, and gives them what is on its way to them.
+    fn exchange(&mut self) -> io::Result<()> {
+        self.context.port.borrow_mut().exchange(|flight, packet| {
+            let slot = self.places.get(&flight.to).and_then(|&place| self.slots[place].as_mut());
+            if let Some(HostSlot { program, due }) = slot {
+                *due = due.map(|due| due.min(flight.arrives));
+                program.socket().expect(flight, packet);
+            }
+        })
     }
 
     fn sample(&mut self) {
-        self.slots.values_mut().for_each(|slot| slot.program.sample(&mut self.notifications));
+        let programs = self.slots.iter_mut().flatten();
+        programs.for_each(|slot| slot.program.sample(&mut self.notifications));
         self.notifications.add(&Notification::Usage(Usage::of_this_process()));
     }
 
     fn obey(&mut self, WorkerCommand { host, operation }: WorkerCommand) -> Fallible {
         let host = HostId(host);
+        let place = *self.places.entry(host).or_insert_with(|| {
+            self.slots.push(None);
+            self.slots.len() - 1
+        });
         if let Operation::Start(start_state) = operation {
             let mut program = self.launch(host, start_state)?;
             program.sample(&mut self.notifications);
-            self.slots.insert(host, HostSlot { program, due: Instant::LONG_AGO });
+            self.slots[place] = Some(HostSlot { program, due: Some(Instant::LONG_AGO) });
         }
-        let Some(HostSlot { program, due }) = self.slots.get_mut(&host) else { return Ok(()) };
+        let Some(HostSlot { program, due }) = &mut self.slots[place] else { return Ok(()) };
         match operation {
             Operation::Start(_) => {}
             Operation::SetCut(is_cut) => program.socket().link.set_cut(is_cut),
@@ -170,13 +234,13 @@ impl<'w> Worker<'w> {
                 );
             }
             Operation::Pause => *due = program.pause()?,
-            Operation::Resume => *due = program.resume().map(|()| Instant::LONG_AGO)?,
+            Operation::Resume => *due = program.resume().map(|()| Some(Instant::LONG_AGO))?,
             Operation::Leave | Operation::Crash => {
                 if matches!(operation, Operation::Leave) {
                     program.say_goodbye();
                 }
                 program.sample(&mut self.notifications);
-                self.slots.remove(&host);
+                self.slots[place] = None;
             }
         }
         Ok(())
@@ -184,7 +248,7 @@ impl<'w> Worker<'w> {
 
     fn launch(&self, host: HostId, start_state: StartState) -> Fallible<Box<dyn Program<'w> + 'w>> {
         let context = self.context;
-        let socket = context.socket(host, start_state)?;
+        let socket = context.socket(host, start_state);
         Ok(match context.world.host(host).kind {
             HostKind::Origin | HostKind::Tracker | HostKind::Edge => {
                 let server = ServerProgram::start(context, socket, start_state);

@@ -1,10 +1,12 @@
 //! What the programs on a worker have in common.
 
+use std::cell::RefCell;
 use std::io::{self, Write};
 
 use swarmcast_proto::Instant;
 
 use super::Fallible;
+use super::port::Port;
 use super::socket::EmulatedSocket;
 use crate::configs::Configs;
 use crate::emulation::envelope::Route;
@@ -22,9 +24,9 @@ pub trait Program<'w> {
     /// Sends its running totals.
     fn sample(&mut self, notifications: &mut Notifications);
 
-    /// Freezes it, and says when it needs polling meanwhile.
-    fn pause(&mut self) -> Fallible<Instant> {
-        Ok(Instant::NEVER)
+    /// Freezes it, and says when it needs polling meanwhile, if it does.
+    fn pause(&mut self) -> Fallible<Option<Instant>> {
+        Ok(None)
     }
 
     fn resume(&mut self) -> Fallible {
@@ -40,18 +42,20 @@ pub struct WorkerContext<'w> {
     pub configs: Configs<'w>,
     pub clock: LabClock,
     pub setup: WorkerSetup,
+    pub port: RefCell<Port>,
 }
 
 impl<'w> WorkerContext<'w> {
-    pub fn new(world: &'w World, setup: WorkerSetup) -> Self {
+    /// For the process that has `host`.
+    pub fn new(world: &'w World, setup: WorkerSetup, host: HostId) -> io::Result<Self> {
         let clock = LabClock::starting_at(Instant::from_micros(setup.zero_us));
-        Self { world, configs: Configs::new(world), clock, setup }
+        let route = Route { directory: setup.directory, cluster: setup.cluster.clone() };
+        let port = Port::open(route, host)?.into();
+        Ok(Self { world, configs: Configs::new(world), clock, setup, port })
     }
 
-    pub fn socket(&self, host: HostId, start_state: StartState) -> io::Result<EmulatedSocket<'w>> {
-        let WorkerSetup { port, cluster, .. } = &self.setup;
-        let route = Route { port: *port, cluster: cluster.clone() };
-        EmulatedSocket::open(self.world, self.clock, route, host, start_state)
+    pub fn socket(&self, host: HostId, start_state: StartState) -> EmulatedSocket<'_> {
+        EmulatedSocket::open(self.world, self.clock, &self.port, host, start_state)
     }
 }
 
@@ -61,10 +65,11 @@ pub struct Notifications(Vec<u8>);
 
 impl Notifications {
     pub fn add(&mut self, notification: &Notification) {
-        message::write(&mut self.0, notification).expect("every note can be written as JSON");
+        message::encode(notification, &mut self.0);
     }
 
     pub fn flush(&mut self) -> io::Result<()> {
-        io::stdout().write_all(self.0.drain(..).as_slice())
+        io::stdout().write_all(self.0.drain(..).as_slice())?;
+        io::stdout().flush()
     }
 }

@@ -1,40 +1,28 @@
-//! A real UDP socket behind an emulated link, of which the node knows nothing.
+//! A host's share of a real UDP socket, behind an emulated link, of which the node knows nothing.
 //!
 //! The sender works out a packet's whole way to the other host's downlink, and sends it at once in
 //! an envelope that says when it arrives. The receiver keeps it until then. So nothing stands in
 //! the middle, and what a node has sent still arrives after it is killed or frozen.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
-use swarmcast_node::{Socket, Udp};
+use swarmcast_node::{ArrivalClock, COALESCING_INTERVAL, Socket};
 use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, TimeDelta, UDP_OVERHEAD};
 
-use crate::emulation::envelope::{self, Route};
+use super::port::Port;
 use crate::emulation::lab_clock::LabClock;
-use crate::emulation::machines::READ_GAP;
 use crate::emulation::message::{Reading, StartState};
 use crate::network::{AccessLink, Flight, HostId, HostKind, Protocol, World};
 use crate::prefetch;
 
-/// The longest that the real socket goes unread, however slow the emulated network.
-const LONGEST_GAP: TimeDelta = TimeDelta::millis(20);
-/// Bounds one reading of the real socket, so that a flood cannot starve the node's timers.
-const MOST_BATCHES: usize = 1024;
-
-/// Envelopes end to end, and for each its next hop and where it lies.
-type SendBuffer = (Vec<u8>, Vec<(SocketAddr, Range<usize>)>);
-
-thread_local! {
-    /// A thread's sockets share one, which so stays in its cache.
-    static SEND_BUFFER: Cell<SendBuffer> = Cell::default();
-}
+/// A host that is frozen or flooded loses packets beyond these, as its kernel would.
+const MOST_WAITING: usize = 30_000;
 
 /// A packet on its way. They sort by arrival.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -43,15 +31,8 @@ pub struct Envelope {
     pub from: SocketAddr,
     pub port: u16,
     pub protocol: Protocol,
-    /// As in [`envelope::wrap`].
+    /// For UDP its payload, and for TCP all of it.
     pub bytes: Vec<u8>,
-}
-
-impl Envelope {
-    fn unwrap(bytes: &[u8]) -> Option<Self> {
-        let (Flight { arrives, from, port, protocol, .. }, bytes) = envelope::unwrap(bytes)?;
-        Some(Self { arrives, from, port, protocol, bytes: bytes.into() })
-    }
 }
 
 /// A packet to send.
@@ -60,7 +41,7 @@ pub struct Outgoing<'a> {
     pub to: SocketAddr,
     /// The port that a server's kernel gave it. A viewer's is its NAT's to choose.
     pub from_port: Option<u16>,
-    /// As in [`envelope::wrap`].
+    /// For UDP its payload, and for TCP all of it.
     pub bytes: &'a [u8],
 }
 
@@ -72,12 +53,11 @@ pub struct EmulatedSocket<'w> {
     pub link: AccessLink,
     pub clock: LabClock,
     world: &'w World,
-    udp: Udp,
-    route: Route,
-    read_gap: TimeDelta,
+    port: &'w RefCell<Port>,
+    /// Tells a viewer's driver when each packet came, as its kernel would.
+    pub arrivals: ArrivalClock,
     counts_waits: bool,
     is_server: bool,
-    next_read: Instant,
     /// Packets that others may yet overtake.
     flying: BinaryHeap<Reverse<Envelope>>,
     /// Packets that have a place on the downlink, and the times at which they come off it.
@@ -91,10 +71,10 @@ impl<'w> EmulatedSocket<'w> {
     pub fn open(
         world: &'w World,
         clock: LabClock,
-        route: Route,
+        port: &'w RefCell<Port>,
         host: HostId,
         start_state: StartState,
-    ) -> io::Result<Self> {
+    ) -> Self {
         let mut link = AccessLink::new(world, host);
         (0..=start_state.predecessors).for_each(|_| link.reopen(world));
         let counts_waits = match world.host(host).kind {
@@ -104,22 +84,19 @@ impl<'w> EmulatedSocket<'w> {
             }
             HostKind::Origin | HostKind::Tracker | HostKind::Edge => false,
         };
-        let longest_gap = if route.cluster.is_some() { READ_GAP } else { LONGEST_GAP };
-        Ok(Self {
+        Self {
             link,
             world,
             clock,
-            udp: Udp::bind(route.next_hop(host))?,
-            route,
-            read_gap: (world.least_delay() / 2).min(longest_gap),
+            port,
+            arrivals: ArrivalClock::default(),
             counts_waits,
             is_server: world.group_of(host).is_none(),
-            next_read: clock.now(),
             flying: BinaryHeap::new(),
             landing: VecDeque::new(),
             segments: VecDeque::new(),
             reading: Reading::blank(host, clock.now()),
-        })
+        }
     }
 
     pub fn host(&self) -> HostId {
@@ -128,12 +105,21 @@ impl<'w> EmulatedSocket<'w> {
 
     /// When, on the lab's clock, [`Socket::receive`] next has work to do.
     pub fn next_due(&self) -> Instant {
-        self.landing.front().map_or(self.next_read, |(lands, _)| self.next_read.min(*lands))
+        let arrives = self.flying.peek().map_or(Instant::NEVER, |Reverse(next)| next.arrives);
+        self.landing.front().map_or(arrives, |(lands, _)| arrives.min(*lands))
+    }
+
+    /// Takes a packet that is on its way to this host.
+    pub fn expect(&mut self, Flight { arrives, from, port, protocol, .. }: Flight, packet: &[u8]) {
+        if self.flying.len() < MOST_WAITING {
+            let bytes = packet.into();
+            self.flying.push(Reverse(Envelope { arrives, from, port, protocol, bytes }));
+        }
     }
 
     /// Starts fetching the next packet from memory, where it has lain since it was read.
     pub fn prefetch(&self) {
-        if let Some((_, Envelope { bytes, .. })) = self.landing.front() {
+        if let Some(Reverse(Envelope { bytes, .. })) = self.flying.peek() {
             prefetch::for_reading(bytes.as_ptr(), bytes.len());
         }
     }
@@ -145,11 +131,11 @@ impl<'w> EmulatedSocket<'w> {
     }
 
     /// Hands over the packets that have come down the link and through any NAT.
-    pub fn receive_packets(&mut self, mut deliver: impl FnMut(Envelope)) -> io::Result<()> {
+    pub fn receive_packets(&mut self, mut deliver: impl FnMut(Envelope)) {
         let now = self.clock.now();
-        if self.next_read <= now {
-            self.read(now)?;
-        }
+        self.download(now);
+        // An app wakes no more often than this, however idle its machine.
+        let allowed = if self.is_server { TimeDelta::ZERO } else { COALESCING_INTERVAL };
         let landed = self.landing.iter().take_while(|(lands, _)| *lands <= now).count();
         for (lands, envelope) in self.landing.drain(..landed) {
             // A server's kernel knows which ports are open, and only viewers begin connections.
@@ -160,18 +146,17 @@ impl<'w> EmulatedSocket<'w> {
                 _ => !self.link.is_cut(),
             };
             if gets_in {
-                self.reading.lateness.record(now - lands);
+                self.reading.lateness.record((now - lands - allowed).max(TimeDelta::ZERO));
+                self.arrivals.set(self.clock.on_machine(lands));
                 deliver(envelope);
             }
         }
-        Ok(())
     }
 
     /// Returns their size with all headers. What an origin sends is not in its readings.
     pub fn send_packets<'a>(&mut self, packets: impl Iterator<Item = Outgoing<'a>>) -> u32 {
         let now = self.clock.now();
         let (uploaded, mut burst) = (self.link.uploaded(), 0);
-        let (mut wrapped, mut bounds) = SEND_BUFFER.take();
         for Outgoing { protocol, to, from_port, bytes } in packets {
             burst += ip_len(protocol, bytes) as u32;
             let sent = self.link.send_by(protocol, self.world, now, to, ip_len(protocol, bytes));
@@ -179,16 +164,10 @@ impl<'w> EmulatedSocket<'w> {
                 self.reading.traffic.waited(wait);
             }
             if let Some(mut flight) = sent.flight {
-                let start = wrapped.len();
                 flight.from.set_port(from_port.unwrap_or(flight.from.port()));
-                envelope::wrap(&flight, bytes, &mut wrapped);
-                bounds.push((self.route.next_hop(flight.to), start..wrapped.len()));
+                self.port.borrow_mut().post(&flight, bytes);
             }
         }
-        let envelopes = bounds.drain(..);
-        self.udp.send(envelopes.map(|(to, at)| Transmit::new(to, &wrapped[at])));
-        wrapped.clear();
-        SEND_BUFFER.set((wrapped, bounds));
         self.reading.uploaded += self.link.uploaded() - uploaded;
         let (host, now) = (self.host(), now.max(Instant::ZERO));
         if self.world.host(host).kind != HostKind::Origin {
@@ -200,25 +179,14 @@ impl<'w> EmulatedSocket<'w> {
         burst
     }
 
-    /// No packet arrives sooner than the world's least delay after it was sent. So the real socket
-    /// can be read in batches, and the order of arrival is settled that far ahead.
-    fn read(&mut self, now: Instant) -> io::Result<()> {
-        for _ in 0..MOST_BATCHES {
-            self.udp
-                .receive(|_, bytes| self.flying.extend(Envelope::unwrap(bytes).map(Reverse)))?;
-            if !self.udp.may_have_more() {
-                break;
-            }
-        }
-        self.next_read = now + self.read_gap;
-        while self.flying.peek().is_some_and(|Reverse(envelope)| envelope.arrives <= self.next_read)
-        {
+    /// Puts the packets that have arrived by `now` on the downlink, in order.
+    fn download(&mut self, now: Instant) {
+        while self.flying.peek().is_some_and(|Reverse(envelope)| envelope.arrives <= now) {
             let Reverse(envelope) = self.flying.pop().expect("it was just seen");
             let lands =
                 self.link.download(envelope.arrives, ip_len(envelope.protocol, &envelope.bytes));
             self.landing.extend(lands.map(|lands| (lands, envelope)));
         }
-        Ok(())
     }
 }
 
@@ -233,7 +201,7 @@ impl Socket for EmulatedSocket<'_> {
         self.receive_packets(|mut envelope| match envelope.protocol {
             Protocol::Udp => deliver(envelope.from, &mut envelope.bytes),
             Protocol::Tcp => segments.push_back(envelope.bytes),
-        })?;
+        });
         self.segments = segments;
         Ok(())
     }
@@ -255,6 +223,9 @@ mod tests {
     use swarmcast_node::clock;
 
     use super::*;
+    use crate::emulation::envelope::{Directory, Route};
+    use crate::emulation::packs::Packs;
+    use crate::network::Placement;
 
     const SCENARIO: &str = r#"
         seed = 1
@@ -279,19 +250,23 @@ mod tests {
         let port = reservation.local_addr().unwrap().port();
         let clock = LabClock::starting_at(clock::now());
         let start_state = StartState { predecessors: 0, throttle: 1.0 };
-        let route = || Route { port, cluster: None };
-        let open =
-            |host| EmulatedSocket::open(&world, clock, route(), HostId(host), start_state).unwrap();
-        let (mut origin, mut viewer) = (open(0), open(1));
+        let packs = Packs::new(&world, Placement::new(&world, 1), 1.try_into().unwrap());
+        let route = || Route { directory: Directory { port, packs }, cluster: None };
+        let ports = [0, 1].map(|host| RefCell::new(Port::open(route(), HostId(host)).unwrap()));
+        let [mut origin, mut viewer] = [0, 1].map(|host| {
+            EmulatedSocket::open(&world, clock, &ports[host], HostId(host as u32), start_state)
+        });
         let (to, private) = (world.server_address(HostId::ORIGIN), viewer.link.local());
         let sent = clock.now();
         viewer.send((0..15).map(|_| Transmit::new(to, &[7; 972])));
         drop(viewer);
+        ports[1].borrow_mut().exchange(|_, _| {}).unwrap();
 
         let mut arrivals = Vec::new();
-        while origin.next_read < sent + TimeDelta::secs(1) || arrivals.len() < 10 {
+        while clock.now() < sent + TimeDelta::secs(1) || arrivals.len() < 10 {
             assert!(clock.now() < world.scenario.end(), "only {} came", arrivals.len());
-            origin.wait(Duration::from_secs(1)).unwrap();
+            ports[0].borrow_mut().exchange(|flight, bytes| origin.expect(flight, bytes)).unwrap();
+            origin.wait(Duration::from_millis(20)).unwrap();
             let notification = |from: SocketAddr, datagram: &mut [u8]| {
                 assert!(datagram == [7; 972] && from != private && !from.ip().is_loopback());
                 arrivals.push(clock.now() - sent);

@@ -1,6 +1,6 @@
 //! A viewer, and a player that records all that it is given.
 
-use swarmcast_node::{Driver, clock, fresh_seed};
+use swarmcast_node::{Driver, Wakeups, clock, fresh_seed};
 use swarmcast_proto::edge::Fetch;
 use swarmcast_proto::{Event, Instant, ViewerConfig};
 
@@ -33,7 +33,9 @@ impl<'w> ViewerProgram<'w> {
     ) -> Fallible<Self> {
         let (behaviour, host) = (context.world.scenario.groups[group].behaviour, socket.host().0);
         let node = context.configs.node(socket.host(), fresh_seed()?);
-        let driver = Driver::new(ask_to_watch(context, &socket, behaviour)?, node, socket);
+        let wakeups = Wakeups::Coalesced(socket.arrivals.clone());
+        let mut driver = Driver::new(ask_to_watch(context, &socket, behaviour)?, node, socket);
+        driver.set_wakeups(wakeups);
         Ok(Self { context, driver, fetcher: None, behaviour, host, predecessors })
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 use std::process::Command;
-use std::{fs, io};
+use std::fs;
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, unshare};
@@ -65,7 +65,7 @@ impl<'w> Gateway<'w> {
     }
 
     /// Hands the server what has come for it.
-    pub fn carry_in(&mut self) -> io::Result<()> {
+    pub fn carry_in(&mut self) {
         // A packet that the kernel will not take is a lost packet.
         self.socket.receive_packets(|it| drop(self.device.send(&ip::write(it, self.address))))
     }

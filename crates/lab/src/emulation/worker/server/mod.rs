@@ -104,7 +104,7 @@ impl<'w> Program<'w> for ServerProgram<'w> {
             let (name, log) = (world.server_name(host), fs::read_to_string(&self.log)?);
             return Err(format!("{name} ended by itself:\n{log}").into());
         }
-        self.gateway.carry_in()?;
+        self.gateway.carry_in();
         let Burst { ip_bytes, since, at, is_cut_short } = self.gateway.carry_out(|packet| {
             let is_stream =
                 packet.protocol == Protocol::Udp && packet.bytes.len() >= LEAST_STREAM_BYTES;
@@ -147,8 +147,8 @@ impl<'w> Program<'w> for ServerProgram<'w> {
     }
 
     /// Its kernel and its encoder carry on.
-    fn pause(&mut self) -> Fallible<Instant> {
-        self.signal(Signal::STOP).map(|()| Instant::LONG_AGO)
+    fn pause(&mut self) -> Fallible<Option<Instant>> {
+        self.signal(Signal::STOP).map(|()| Some(Instant::LONG_AGO))
     }
 
     fn resume(&mut self) -> Fallible {
