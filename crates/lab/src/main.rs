@@ -51,6 +51,9 @@ enum Command {
         /// The hosts' records, or folders to look for them in
         #[arg(required = true)]
         records: Vec<PathBuf>,
+        /// Write each viewer's join and each machine's load into this folder, as CSV
+        #[arg(long, value_name = "DIR")]
+        trace: Option<PathBuf>,
         #[command(flatten)]
         faults: HostFaults,
     },
@@ -102,10 +105,15 @@ fn main() -> ExitCode {
             run_share(&job, &options, &share).into()
         }
         #[cfg(target_os = "linux")]
-        Command::Merge { job, records, faults } => {
+        Command::Merge { job, records, trace, faults } => {
             let text = || std::fs::read_to_string(&job.scenario);
             job.execute(|scenario| {
-                let merged = machines::merge(&faults.added_to(scenario), &text()?, &records);
+                let merged = machines::merge(
+                    &faults.added_to(scenario),
+                    &text()?,
+                    &records,
+                    trace.as_deref(),
+                );
                 Ok(merged.map_err(|error| job::BadInput(error.into()))?)
             })
             .into()

@@ -1,4 +1,4 @@
-//! Works a report out from records, taken one at a time so that only one need be in memory.
+//! Works a report out from records, of which only a few need be in memory at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -10,84 +10,115 @@ use swarmcast_proto::{GenerationId, Instant};
 
 use super::load::Load;
 use super::origin_logs::{self, Logged};
-use super::record::{Record, Sessions};
+use super::record::Record;
+use super::trace::{MachineRow, Trace, ViewerRow};
 use crate::metrics::{Ledger, Metrics, ViewerSession};
-use crate::network::{HostId, HostKind, World};
+use crate::network::{HostId, HostKind, Placement, World};
 use crate::observation::{Stamped, ViewerObservation};
 use crate::report::{Report, Run};
 
 pub struct Evaluator<'w> {
     world: &'w World,
+    placement: Placement,
     ledger: Ledger,
+    tally: Tally,
+}
+
+/// What some records come to.
+#[derive(Default)]
+pub struct Tally {
     metrics: Metrics,
-    /// What the records said of the machines themselves, which is little.
+    /// What they said of the machines themselves, which is little.
     rest: Record,
     /// Generations that a viewer verified, and that no log has kept.
     unlogged: BTreeSet<GenerationId>,
+    trace: Trace,
+}
+
+impl Tally {
+    pub fn merged(mut self, mut other: Self) -> Self {
+        self.metrics.merge(&other.metrics);
+        self.rest.append(other.rest);
+        self.unlogged.append(&mut other.unlogged);
+        self.trace.append(other.trace);
+        self
+    }
 }
 
 impl<'w> Evaluator<'w> {
     /// Begins with the record of the origin's machine, and with all that was `logged`. Every play
     /// is checked against those.
-    pub fn new(world: &'w World, mut first: Record, logged: BTreeSet<Logged>) -> Self {
+    pub fn new(
+        world: &'w World,
+        machines: u32,
+        mut first: Record,
+        logged: BTreeSet<Logged>,
+    ) -> Self {
         let mut ledger = Ledger::new(&world.scenario, Fidelity::REAL.block_limit);
         ledger.renditions.iter_mut().for_each(|it| it.source = it.source.as_video());
-        for (at, seen) in in_order(mem::take(&mut first.origin)) {
+        for (at, seen) in in_order(&mut first.origin) {
             ledger.observe(at, seen);
         }
         origin_logs::enter(&logged, world, &mut ledger);
-        let (metrics, rest, unlogged) = Default::default();
-        let mut evaluator = Self { world, ledger, metrics, rest, unlogged };
-        evaluator.add(first);
+        let placement = Placement::new(world, machines);
+        let mut evaluator = Self { world, placement, ledger, tally: Tally::default() };
+        evaluator.add(evaluator.judge(0, first));
         evaluator
     }
 
-    /// Each of its sessions must be whole, and in no other record.
-    pub fn add(&mut self, mut record: Record) {
-        for (at, seen) in in_order(mem::take(&mut record.standby)) {
-            self.ledger.observe_standby(at, seen);
-        }
-        self.count(mem::take(&mut record.sessions));
-        self.rest.append(record);
-    }
-
-    /// Envelopes sent between machines, and how many of them were received.
-    pub fn envelopes(&self) -> (u64, u64) {
-        self.rest.incarnations.values().fold((0, 0), |(sent, received), incarnation| {
-            (sent + incarnation.envelopes_sent, received + incarnation.envelopes_received)
-        })
-    }
-
-    pub fn into_report(mut self) -> Report {
-        self.metrics.traffic.merge(&self.rest.traffic);
-        self.ledger.violations.sent_before_durable += self.unlogged.len() as u64;
-        Report::new(&self.world.scenario, &self.ledger, &self.metrics, self.describe())
-    }
-
-    fn count(&mut self, sessions: Sessions) {
-        let Self { world, ledger, metrics, unlogged, .. } = self;
-        for ((host, _), record) in sessions {
-            let HostKind::Viewer { group } = world.host(HostId(host)).kind else { continue };
-            let mut session = ViewerSession::new(record.asked, group, ledger);
-            let mut ended = record.ended.min(world.scenario.end());
-            for (at, seen) in in_order(record.seen) {
+    /// Holds the `record` of one `machine` against the ledger. Each of its sessions must be whole,
+    /// and in no other record.
+    pub fn judge(&self, machine: u32, mut record: Record) -> Tally {
+        let (Self { world, ledger, .. }, mut tally) = (self, Tally::default());
+        for ((host, _), mut seen_of) in mem::take(&mut record.sessions) {
+            let host = HostId(host);
+            let HostKind::Viewer { group } = world.host(host).kind else { continue };
+            let mut session = ViewerSession::new(seen_of.asked, group, ledger);
+            let mut ended = seen_of.ended.min(world.scenario.end());
+            for (at, seen) in in_order(&mut seen_of.seen) {
                 // A viewer outlives its end by the moment that it takes to stop.
                 ended = ended.max(at);
                 if let ViewerObservation::Verified { id } = seen
                     && !ledger.has(id)
                 {
-                    unlogged.insert(id);
+                    tally.unlogged.insert(id);
                 }
-                session.observe(at, seen, ledger, metrics);
+                session.observe(at, seen, ledger, &mut tally.metrics);
             }
-            session.close(ended, ledger, metrics);
+            let outcome = session.close(ended, ledger, &mut tally.metrics);
+            let row = |outcome| ViewerRow::new(world, self.placement, host, &seen_of, outcome);
+            tally.trace.viewers.extend(outcome.map(row));
         }
+        tally.trace.machines.extend(MachineRow::all_of(machine, &record));
+        Tally { rest: record, ..tally }
+    }
+
+    pub fn add(&mut self, mut tally: Tally) {
+        for (at, seen) in in_order(&mut mem::take(&mut tally.rest.standby)) {
+            self.ledger.observe_standby(at, seen);
+        }
+        self.tally = mem::take(&mut self.tally).merged(tally);
+    }
+
+    /// Envelopes sent between machines, and how many of them were received.
+    pub fn envelopes(&self) -> (u64, u64) {
+        self.tally.rest.incarnations.values().fold((0, 0), |(sent, received), incarnation| {
+            (sent + incarnation.envelopes_sent, received + incarnation.envelopes_received)
+        })
+    }
+
+    pub fn finish(mut self) -> (Report, Trace) {
+        let run = self.describe();
+        let Tally { mut metrics, rest, unlogged, trace } = self.tally;
+        metrics.traffic.merge(&rest.traffic);
+        self.ledger.violations.sent_before_durable += unlogged.len() as u64;
+        (Report::new(&self.world.scenario, &self.ledger, &metrics, run), trace)
     }
 
     /// What each server used, over all its starts.
     fn servers(&self) -> BTreeMap<String, ServerCost> {
         let mut servers = BTreeMap::<_, ServerCost>::new();
-        for (&(host, _), usage) in &self.rest.servers {
+        for (&(host, _), usage) in &self.tally.rest.servers {
             let cost = servers.entry(self.world.server_name(HostId(host))).or_default();
             cost.cpu_s += usage.cpu_s;
             cost.peak_rss_mb = cost.peak_rss_mb.max(usage.resident_bytes as f64 / 1e6);
@@ -96,8 +127,8 @@ impl<'w> Evaluator<'w> {
     }
 
     fn describe(&self) -> Run {
-        let load = Load::judge(self.rest.all_lags());
-        let incarnations = || self.rest.incarnations.values();
+        let load = Load::judge(self.tally.rest.all_lags());
+        let incarnations = || self.tally.rest.incarnations.values();
         let costs = || incarnations().map(|incarnation| incarnation.cost);
         let details = [
             ("processes", json!(costs().map(|cost| cost.processes).sum::<usize>())),
@@ -113,7 +144,7 @@ impl<'w> Evaluator<'w> {
             seed: self.world.scenario.seed,
             wall_s: incarnations().map(|incarnation| incarnation.wall_s).fold(0.0, f64::max),
             cpu_s: costs().map(|cost| cost.cpu_s).sum::<f64>()
-                + self.rest.servers.values().map(|usage| usage.cpu_s).sum::<f64>(),
+                + self.tally.rest.servers.values().map(|usage| usage.cpu_s).sum::<f64>(),
             peak_rss_mb: costs().map(|cost| cost.peak_resident_bytes as f64 / 1e6).sum(),
             warnings: load.warning().into_iter().collect(),
             details: details.into_iter().map(|(key, value)| (key.into(), value)).collect(),
@@ -127,7 +158,7 @@ struct ServerCost {
     peak_rss_mb: f64,
 }
 
-fn in_order<T>(mut seen: Vec<Stamped<T>>) -> impl Iterator<Item = (Instant, T)> {
+fn in_order<T: Copy>(seen: &mut [Stamped<T>]) -> impl Iterator<Item = (Instant, T)> {
     seen.sort_by_key(Stamped::at);
-    seen.into_iter().map(|stamped| (stamped.at().max(Instant::ZERO), stamped.seen))
+    seen.iter().map(|stamped| (stamped.at().max(Instant::ZERO), stamped.seen))
 }

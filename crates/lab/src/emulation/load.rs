@@ -58,7 +58,7 @@ impl Lateness {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Load {
     too_busy: bool,
-    late_packet_share: f64,
+    pub late_packet_share: f64,
     mean_packet_lag_ms: f64,
     worst_packet_lag_ms: i64,
     worst_action_lag_ms: i64,

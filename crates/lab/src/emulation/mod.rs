@@ -11,6 +11,7 @@ mod envelope;
 mod evaluator;
 mod lab_clock;
 mod load;
+mod machine_use;
 pub mod machines;
 mod message;
 mod orchestrator;
@@ -21,6 +22,7 @@ mod process;
 mod process_group;
 mod record;
 mod server_folder;
+mod trace;
 pub mod worker;
 
 use std::net::SocketAddr;
@@ -109,7 +111,7 @@ pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report,
     let mut folder = folder.map_err(RunError::Disk)?;
     let record = Orchestrator::new(&world, text, options, &mut folder, None)?.run()?;
     let logged = origin_logs::read(&world, &[folder.path().into()])?;
-    Ok(Evaluator::new(&world, record, logged).into_report())
+    Ok(Evaluator::new(&world, 1, record, logged).finish().0)
 }
 
 /// Runs this machine's share of `scenario`, and leaves a record for [`machines::merge`].

@@ -37,7 +37,8 @@ impl Process {
             child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let mut process = Self { child, commands, reader: None };
         process.reader = Some(thread::Builder::new().spawn(move || {
-            let notifications = message::read(BufReader::new(notifications)).map(Some).chain([None]);
+            let notifications =
+                message::read(BufReader::new(notifications)).map(Some).chain([None]);
             let _ = notifications
                 .into_iter()
                 .try_for_each(|notification| inbox.send((serial, notification)).map_err(drop));

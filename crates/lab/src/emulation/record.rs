@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_proto::Instant;
 
 use super::load::{Cost, Lags, Usage};
+use super::machine_use::MachineUse;
 use crate::metrics::Traffic;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 
@@ -29,6 +30,8 @@ pub struct Record {
     pub traffic: Traffic,
     /// By the second in which they were noted.
     pub lags: BTreeMap<i64, Lags>,
+    /// Sampled each second, on one of many machines.
+    pub machine_use: Vec<Stamped<MachineUse>>,
     /// By machine, and then by when they began.
     pub incarnations: BTreeMap<(u32, i64), Incarnation>,
 }
@@ -97,6 +100,7 @@ impl Record {
         for (second, lags) in part.lags {
             self.lags.entry(second).or_default().merge(&lags);
         }
+        self.machine_use.extend(part.machine_use);
         self.incarnations.extend(part.incarnations);
     }
 }

@@ -9,7 +9,7 @@ const TRACKER_LINK: Rate = Rate::kbps(100_000);
 const TRACKER_BUFFER: TimeDelta = TimeDelta::millis(50);
 
 /// Numbers the hosts: the origin, then the separate trackers, then the viewers, the standby and the edge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Hash, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HostId(pub u32);
 
 impl HostId {

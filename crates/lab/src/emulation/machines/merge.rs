@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use parking_lot::Mutex;
+use rayon::prelude::*;
 use serde_json::json;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{RecordFile, RecordHeader};
-use crate::emulation::evaluator::Evaluator;
+use crate::emulation::evaluator::{Evaluator, Tally};
 use crate::emulation::load::Load;
 use crate::emulation::origin_logs::{self, OriginLogError};
 use crate::emulation::record::{Incarnation, Record};
@@ -29,7 +31,7 @@ const MOST_NAMED: usize = 8;
 /// Why records make no report.
 #[derive(Debug, thiserror::Error)]
 pub enum MergeError {
-    /// A file or folder cannot be read.
+    /// A file or folder cannot be read or written.
     #[error("{0}: {1}")]
     Unreadable(PathBuf, io::Error),
     /// A record does not belong with the scenario or the others.
@@ -49,32 +51,41 @@ pub enum MergeError {
     OtherHosts(u32, u32),
 }
 
-/// Reads the records at or under `paths`. `scenario` was parsed from `text`.
-pub fn merge(scenario: &Scenario, text: &str, paths: &[PathBuf]) -> Result<Report, MergeError> {
+/// Reads the records at or under `paths`. `scenario` was parsed from `text`. With a folder for the
+/// `trace`, it also writes where the time went.
+pub fn merge(
+    scenario: &Scenario,
+    text: &str,
+    paths: &[PathBuf],
+    trace: Option<&Path>,
+) -> Result<Report, MergeError> {
+    trace.map_or(Ok(()), |folder| fs::create_dir_all(folder).map_err(unreadable(folder)))?;
     let files = Files::find(RecordHeader::digest(text, scenario.seed), paths)?;
     let (machines, faults) = (files.machines, &scenario.machine_faults);
     if !faults.faults.is_empty() && faults.machines != machines {
         return Err(MergeError::OtherHosts(faults.machines, machines));
     }
-    let mut doubts = Warnings::default();
-    let mut amended_record = |machine| {
+    let doubts = Mutex::new(Warnings::default());
+    let amended_record = |machine| {
         let mut record = files.record_of(machine)?;
-        account_for_stops(&mut record, machine, faults, scenario.end(), &mut doubts);
+        account_for_stops(&mut record, machine, faults, scenario.end(), &mut doubts.lock());
         faults.of(machine).for_each(|fault| excuse(&mut record, fault));
-        doubts.examine(machine, &record);
+        doubts.lock().examine(machine, &record);
         Ok::<_, MergeError>(record)
     };
     let world = World::new(scenario);
     let mut evaluator =
-        Evaluator::new(&world, amended_record(0)?, origin_logs::read(&world, paths)?);
-    for machine in 1..machines {
-        evaluator.add(amended_record(machine)?);
-    }
+        Evaluator::new(&world, machines, amended_record(0)?, origin_logs::read(&world, paths)?);
+    let others = (1..machines).into_par_iter();
+    let tallies = others
+        .map(|machine| Ok::<_, MergeError>(evaluator.judge(machine, amended_record(machine)?)));
+    evaluator.add(tallies.try_reduce(Tally::default, |one, other| Ok(one.merged(other)))?);
     let (sent, received) = evaluator.envelopes();
-    let mut report = evaluator.into_report();
+    let (mut report, rows) = evaluator.finish();
+    trace.map_or(Ok(()), |folder| rows.write(folder).map_err(unreadable(folder)))?;
     report.run.details.insert("hosts".into(), machines.into());
     report.run.details.insert("host_faults".into(), faults.faults.len().into());
-    doubts.tell(&mut report, sent, received, faults.faults.is_empty());
+    doubts.into_inner().tell(&mut report, sent, received, faults.faults.is_empty());
     Ok(report)
 }
 
@@ -223,7 +234,7 @@ impl Warnings {
         if lost > TOLERATED_LOSS && had_no_faults && sent > 0 && self.missing.is_empty() {
             run.warnings.push(format!("the real network lost {:.1}% of packets", 100.0 * lost));
         }
-        for (key, machines, what) in [
+        for (key, mut machines, what) in [
             ("missing", self.missing, "left no record, and their viewers are not in the figures"),
             ("late", self.late, "started after the run had begun"),
             ("stopped", self.stopped, "stopped with no host fault to explain it"),
@@ -231,6 +242,7 @@ impl Warnings {
             ("overloaded", self.overloaded, "were overloaded, so the figures describe them too"),
             ("unsure_of_time", self.unsure_of_time, "could not set their clocks by the others'"),
         ] {
+            machines.sort_unstable();
             if !machines.is_empty() {
                 let named = &machines[..machines.len().min(MOST_NAMED)];
                 run.warnings.push(format!("{} host(s), such as {named:?}, {what}", machines.len()));

@@ -10,8 +10,10 @@ use super::{RecordFile, RecordHeader, Share};
 use crate::emulation::RunError;
 use crate::emulation::envelope::Directory;
 use crate::emulation::lab_clock::LabClock;
+use crate::emulation::machine_use::MachineUse;
 use crate::emulation::record::{Incarnation, Record};
 use crate::network::Placement;
+use crate::observation::Stamped;
 
 /// A loss of power takes no more of the record than this.
 const SYNC_EVERY: TimeDelta = TimeDelta::secs(1);
@@ -90,6 +92,7 @@ impl Part {
             (self.cluster.header.machine, incarnation.began_us),
             Incarnation { clock_error_us, envelopes_sent, envelopes_received, ..incarnation },
         );
+        part.machine_use.push(Stamped::new(now, MachineUse::now()));
         self.file.append(part).map_err(RunError::Record)
     }
 

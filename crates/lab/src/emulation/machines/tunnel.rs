@@ -113,7 +113,12 @@ impl Shared {
         Ok(())
     }
 
-    fn carry_in(&self, mut outer: Udp, mut outlet: Bundles, directory: Directory) -> io::Result<()> {
+    fn carry_in(
+        &self,
+        mut outer: Udp,
+        mut outlet: Bundles,
+        directory: Directory,
+    ) -> io::Result<()> {
         while !self.is_closed.load(Relaxed) {
             let (mut askers, mut received) = (Vec::new(), 0);
             read_dry(&mut outer, |datagram| match ControlMessage::read(self.tag, datagram) {

@@ -42,7 +42,9 @@ impl Signatures for Remembered {
             if good.len() == MOST_KEPT {
                 good.clear();
             }
-            good.extend(is_good.then(|| (*signature, Signed { key: *key, message: message.into() })));
+            good.extend(
+                is_good.then(|| (*signature, Signed { key: *key, message: message.into() })),
+            );
             is_good
         })
     }

@@ -1,8 +1,8 @@
 //! Joins a server's network namespace to the emulated network, by a TUN device.
 
+use std::fs;
 use std::net::Ipv4Addr;
 use std::process::Command;
-use std::fs;
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, unshare};
