@@ -13,7 +13,9 @@ Row = dict[str, float]
 
 # A join's steps, each by the column in which it ends.
 STEPS = {
-    "admitted": "Let in",
+    "heard_server": "A server answers",
+    "heard_viewer": "Another viewer answers",
+    "first_video": "First packet of video",
     "first_verified": "First generation verified",
     "first_played": "First picture",
     "steady": "Steady picture",

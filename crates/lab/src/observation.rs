@@ -92,6 +92,19 @@ pub enum ViewerObservation {
     Cut,
     /// One pause, cut or partition ended.
     Back,
+    /// For the first time. Only a trace reads this.
+    Heard(Contact),
+}
+
+/// What a newcomer waits for, before it has a whole generation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    /// A packet from any server.
+    Server,
+    /// A packet from another viewer.
+    Viewer,
+    /// Part of a generation.
+    Video,
 }
 
 impl ViewerObservation {

@@ -1,6 +1,7 @@
 //! A run on several hosts, all at loopback addresses. No test here needs the machine to be fast.
 #![cfg(target_os = "linux")]
 
+use std::collections::HashMap;
 use std::fs;
 use std::net::UdpSocket;
 use std::path::Path;
@@ -78,7 +79,18 @@ fn three_hosts_make_one_report_though_two_die_and_merge_says_what_is_amiss() {
     (hosts[0], hosts[2]) = (launch(0), launch(2));
     hosts.iter_mut().for_each(|host| assert!(host.wait().unwrap().success()));
 
-    let excused = report(folder, "merge scenario.toml records --host-faults faults.toml");
+    let excused = report(folder, "merge scenario.toml records --host-faults faults.toml --trace .");
+    let mut rows = csv::Reader::from_path(folder.join("viewers.csv")).unwrap();
+    let rows: Vec<HashMap<String, Option<f64>>> = rows.deserialize().map(Result::unwrap).collect();
+    let played: Vec<_> = rows.iter().filter(|row| row["first_played"].is_some()).collect();
+    assert_eq!(
+        [rows.len(), played.len()],
+        ["asked", "admitted"].map(|it| excused["viewers"][it].clone())
+    );
+    for row in played {
+        let steps = ["asked", "heard_server", "first_verified", "first_played"];
+        assert!(steps.map(|step| row[step].unwrap()).is_sorted(), "{row:?}");
+    }
     assert_eq!(excused["viewers"]["asked"], 12 + 6, "{excused:#}");
     assert!(excused["viewers"]["admitted"].as_u64() > Some(12), "{excused:#}");
     assert_eq!(excused["run"]["stopped_hosts"], json!([]));

@@ -10,7 +10,7 @@ use super::load::Load;
 use super::record::{Record, SessionRecord};
 use crate::metrics::SessionOutcome;
 use crate::network::{HostId, Placement, World};
-use crate::observation::{AdmissionState, ViewerObservation};
+use crate::observation::{Contact, ViewerObservation};
 
 /// One viewer. Times are seconds into the run, and are missing if the thing never happened.
 #[derive(Debug, Serialize)]
@@ -20,7 +20,9 @@ pub struct ViewerRow {
     region: usize,
     upload_kbps: u64,
     asked: f64,
-    admitted: Option<f64>,
+    heard_server: Option<f64>,
+    heard_viewer: Option<f64>,
+    first_video: Option<f64>,
     first_verified: Option<f64>,
     first_played: Option<f64>,
     /// When two unbroken seconds of picture began.
@@ -42,7 +44,7 @@ impl ViewerRow {
         session: &SessionRecord,
         outcome: SessionOutcome,
     ) -> Self {
-        use ViewerObservation::{Cut, Paused, Played, Told, Verified};
+        use ViewerObservation::{Cut, Heard, Paused, Played, Verified};
         let first = |is_it: fn(&ViewerObservation) -> bool| {
             session.seen.iter().find(|it| is_it(&it.seen)).map(|it| seconds(it.at()))
         };
@@ -52,7 +54,9 @@ impl ViewerRow {
             region: world.host(host).region,
             upload_kbps: world.host(host).upload.as_bytes_per_sec() / 125,
             asked: seconds(outcome.asked),
-            admitted: first(|seen| matches!(seen, Told(AdmissionState::Admitted))),
+            heard_server: first(|seen| *seen == Heard(Contact::Server)),
+            heard_viewer: first(|seen| *seen == Heard(Contact::Viewer)),
+            first_video: first(|seen| *seen == Heard(Contact::Video)),
             first_verified: first(|seen| matches!(seen, Verified { .. })),
             first_played: first(|seen| matches!(seen, Played { .. })),
             steady: outcome.join.map(|join| seconds(outcome.asked + join)),

@@ -120,7 +120,7 @@ impl ViewerSession {
                 self.presence.advance(within_run, metrics);
                 self.presence.uplink_bytes_per_sec = bytes_per_sec;
             }
-            ViewerObservation::Uplink { .. } => {}
+            ViewerObservation::Uplink { .. } | ViewerObservation::Heard(_) => {}
             ViewerObservation::Paused => {
                 self.deadline.paused();
                 self.disconnect(within_run, ledger, metrics);

@@ -65,6 +65,8 @@ pub struct EmulatedSocket<'w> {
     /// TCP packets that have come, and that [`Socket::receive`] has no use for.
     pub segments: VecDeque<Vec<u8>>,
     pub reading: Reading,
+    pub has_heard_server: bool,
+    pub has_heard_viewer: bool,
 }
 
 impl<'w> EmulatedSocket<'w> {
@@ -96,6 +98,8 @@ impl<'w> EmulatedSocket<'w> {
             landing: VecDeque::new(),
             segments: VecDeque::new(),
             reading: Reading::blank(host, clock.now()),
+            has_heard_server: false,
+            has_heard_viewer: false,
         }
     }
 
@@ -148,6 +152,11 @@ impl<'w> EmulatedSocket<'w> {
             if gets_in {
                 self.reading.lateness.record((now - lands - allowed).max(TimeDelta::ZERO));
                 self.arrivals.set(self.clock.on_machine(lands));
+                if !self.has_heard_viewer {
+                    let sender = self.world.host_at(envelope.from);
+                    self.has_heard_viewer = sender.and_then(|it| self.world.group_of(it)).is_some();
+                    self.has_heard_server |= !self.has_heard_viewer;
+                }
                 deliver(envelope);
             }
         }

@@ -11,7 +11,7 @@ use super::socket::EmulatedSocket;
 use crate::attackers::Actor;
 use crate::emulation::message::{Notification, StartState};
 use crate::network::HostId;
-use crate::observation::{Stamped, ViewerObservation};
+use crate::observation::{Contact, Stamped, ViewerObservation};
 use crate::scenario::Behaviour;
 
 pub struct ViewerProgram<'w> {
@@ -22,6 +22,7 @@ pub struct ViewerProgram<'w> {
     behaviour: Behaviour,
     host: u32,
     predecessors: u32,
+    unheard: Vec<Contact>,
 }
 
 impl<'w> ViewerProgram<'w> {
@@ -36,7 +37,8 @@ impl<'w> ViewerProgram<'w> {
         let wakeups = Wakeups::Coalesced(socket.arrivals.clone());
         let mut driver = Driver::new(ask_to_watch(context, &socket, behaviour)?, node, socket);
         driver.set_wakeups(wakeups);
-        Ok(Self { context, driver, fetcher: None, behaviour, host, predecessors })
+        let unheard = vec![Contact::Server, Contact::Viewer, Contact::Video];
+        Ok(Self { context, driver, fetcher: None, behaviour, host, predecessors, unheard })
     }
 
     fn fetch(&mut self, fetch: &Fetch) {
@@ -61,6 +63,22 @@ impl<'w> ViewerProgram<'w> {
             .into_iter()
             .for_each(|(id, response)| self.driver.role_mut().on_fetched(id, response));
         due
+    }
+
+    fn note_first_contacts(&mut self, notifications: &mut Notifications) {
+        let mut unheard = std::mem::take(&mut self.unheard);
+        unheard.retain(|&contact| {
+            let is_heard = match contact {
+                Contact::Server => self.driver.socket_mut().has_heard_server,
+                Contact::Viewer => self.driver.socket_mut().has_heard_viewer,
+                Contact::Video => self.driver.role().stats().counters.received > 0,
+            };
+            if is_heard {
+                notifications.add(&self.notification(ViewerObservation::Heard(contact)));
+            }
+            !is_heard
+        });
+        self.unheard = unheard;
     }
 
     fn notification(&self, seen: ViewerObservation) -> Notification {
@@ -108,6 +126,7 @@ impl<'w> Program<'w> for ViewerProgram<'w> {
                 }
             }
         })?;
+        self.note_first_contacts(notifications);
         fetches.iter().for_each(|fetch| self.fetch(fetch));
         let fetcher_due = self.poll_fetcher();
         // What it sends at the next poll leaves from this socket, which keeps each identity to one.
