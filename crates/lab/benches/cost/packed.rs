@@ -1,4 +1,4 @@
-//! How many viewers a core carries when they share processes, each with a socket of its own.
+//! How many viewers a core carries when they share processes.
 //!
 //! The cost is that of the whole run: the emulated links, the origin and the orchestrator are in it.
 

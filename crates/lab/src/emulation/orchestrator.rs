@@ -31,7 +31,7 @@ const HEAD_START: TimeDelta = TimeDelta::secs(1);
 /// The longest that Ctrl-C goes unnoticed.
 const GLANCE: TimeDelta = TimeDelta::millis(50);
 /// A storm has thousands of actions a second, which need not each wake every orchestrator.
-const LEAST_SLEEP: TimeDelta = TimeDelta::millis(2);
+const LEAST_SLEEP: TimeDelta = TimeDelta::millis(16);
 /// How long after the end the processes get to send their last notifications.
 const LAST_NOTIFICATIONS: TimeDelta = TimeDelta::secs(5);
 /// A viewer that wakes from a pause is behind with its packets through no fault of the machine's.

@@ -47,8 +47,12 @@ impl Process {
         Ok(process)
     }
 
+    /// A process that has ended takes none. Its notifications say whether it was meant to end.
     pub fn command(&mut self, command: WorkerCommand) -> io::Result<()> {
-        message::write(&mut self.commands, &command)
+        match message::write(&mut self.commands, &command) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Waits for it to end by itself. It must not be signalled afterwards.

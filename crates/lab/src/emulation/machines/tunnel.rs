@@ -21,9 +21,9 @@ use crate::emulation::lab_clock::LabClock;
 use crate::network::Placement;
 
 /// An envelope leaves at least this long before it is due, for the real network and the naps.
-const HEAD_START: TimeDelta = TimeDelta::millis(8);
-/// Waking for each packet would cost more than carrying it.
-const NAP: Duration = Duration::from_millis(1);
+const HEAD_START: TimeDelta = TimeDelta::millis(16);
+/// Waking for each packet would cost more than carrying it, most of all on a virtual machine.
+const NAP: Duration = Duration::from_millis(4);
 
 /// Two threads, which stop when this is dropped.
 pub struct InterHostTunnel {

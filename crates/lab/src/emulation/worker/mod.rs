@@ -42,10 +42,12 @@ const SAMPLE_EVERY: TimeDelta = TimeDelta::millis(500);
 /// How long the notifications of viewers that share a process may wait. No fault kills such a
 /// process, and each write wakes the orchestrator.
 const SHARED_NOTIFICATIONS_WAIT: TimeDelta = TimeDelta::millis(50);
-/// Viewers that share a process would overflow its socket in a tick, so it is read this often.
-const SHARED_READ_GAP: TimeDelta = TimeDelta::millis(2);
+/// In a long sweep, packets leave at least this often.
+const SEND_GAP: TimeDelta = TimeDelta::millis(4);
 /// The clock is read after this many viewers' turns, to see whether that gap has passed.
 const TURNS_IN_A_ROW: usize = 8;
+/// How many times the mean a socket must be able to take, for keyframes and for the kernel's own records.
+const BURSTS: i64 = 8;
 /// This many viewers fill huge pages, and are a tenth cheaper on them.
 const LARGE_PACK: usize = 32;
 
@@ -69,6 +71,7 @@ pub fn run() -> Fallible {
         let _ = rustix::thread::disable_transparent_huge_pages(false);
     }
     let context = WorkerContext::new(&world, setup, HostId(first.host))?;
+    let incoming = world.scenario.stream.renditions[0].scaled(packs.size as f64);
     let mut worker = Worker {
         context: &context,
         slots: Vec::new(),
@@ -76,6 +79,7 @@ pub fn run() -> Fallible {
         notifications: Notifications::default(),
         tick: if has_viewers { COALESCING_INTERVAL } else { TimeDelta::ZERO },
         next_sweep: Instant::LONG_AGO,
+        read_gap: context.port.borrow_mut().time_to_fill(incoming)? / BURSTS,
     };
     worker.obey(first)?;
     worker.run(&read_commands(), &told_to_leave)
@@ -105,6 +109,8 @@ struct Worker<'w> {
     /// A program runs at most once in this long, as the shipped driver has it.
     tick: TimeDelta,
     next_sweep: Instant,
+    /// The socket is read this often, or it might overflow.
+    read_gap: TimeDelta,
 }
 
 struct HostSlot<'w> {
@@ -161,8 +167,7 @@ impl<'w> Worker<'w> {
         }
         Ok(match self.slots.as_slice() {
             [Some(HostSlot { due: Some(due), .. })] if self.tick == TimeDelta::ZERO => *due,
-            [_] => self.next_sweep,
-            _ => self.next_sweep.min(clock.now() + SHARED_READ_GAP),
+            _ => self.next_sweep.min(clock.now() + self.read_gap),
         })
     }
 
@@ -185,7 +190,7 @@ impl<'w> Worker<'w> {
             }
             if (turn + 1) % TURNS_IN_A_ROW == 0 {
                 now = clock.now();
-                if now - exchanged >= SHARED_READ_GAP {
+                if now - exchanged >= SEND_GAP.min(self.read_gap) {
                     exchanged = now;
                     self.exchange()?;
                 }

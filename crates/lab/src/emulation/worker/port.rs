@@ -3,7 +3,7 @@
 use std::io;
 
 use swarmcast_node::Udp;
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::emulation::bundles::{Bundles, read_dry, unbundle};
 use crate::emulation::envelope::{self, Route};
@@ -18,6 +18,12 @@ impl Port {
     /// For the process that has `host`.
     pub fn open(route: Route, host: HostId) -> io::Result<Self> {
         Ok(Self { bundles: Bundles::local(Udp::bind(route.next_hop(host))?), route })
+    }
+
+    /// How long the socket can go unread, while packets come at this `rate`.
+    pub fn time_to_fill(&mut self, rate: Rate) -> io::Result<TimeDelta> {
+        let bytes = rustix::net::sockopt::socket_recv_buffer_size(&*self.bundles.udp())?;
+        Ok(TimeDelta::from_secs_f64(bytes as f64 / rate.as_bytes_per_sec() as f64))
     }
 
     /// The packet leaves at the next [`Self::exchange`], even if it is for this process.
