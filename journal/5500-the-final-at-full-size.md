@@ -26,8 +26,8 @@ A first try on one machine that was busy with other work served 0.08, and the ol
 ## Run 3: where the time went
 
 **The limit.** The last viewer asks 90 s after kick-off. Its picture needs a round trip to a server, one to a parent, and the keyframe's bytes.
-The mean round trip to the servers is 0.10 s by the scenario's table, a near parent is 0.05 s away, and access lines add about 0.1 s to the two. A keyframe's generation takes about 0.1 s from twelve parents.
-So a join needs about **0.35 s, and the rush 90.4 s.** That is argued, and not measured. Run 2 finished in 95.8 s, with a typical join of 1.7 s. Run 3 never finished.
+The mean round trip to the servers is 0.10 s by the scenario's table, a near parent is 0.05 s away, and access lines add about 0.07 s to the two. A keyframe's generation takes about 0.1 s from twelve parents.
+So a join needs about **0.3 s, and the rush 90.3 s.** That is argued, and not measured. Run 2 finished in 95.8 s, with a typical join of 1.7 s. Run 3 never finished.
 
 | Seconds from kick-off | Half | 90% | 99% | Last |
 | --- | --- | --- | --- | --- |
@@ -85,7 +85,7 @@ So a join needs about **0.35 s, and the rush 90.4 s.** That is argued, and not m
 - **The swarm held around the starved.** A quarter of all parents were too slow, and viewers on sound machines still lost almost nothing, through the origin's death too.
 - **Newcomers did not escape.** On sound machines the slowest 1% took 12 s, against 4.3 in run 2. Four trackers' machines were starved too.
 - **Overload feeds itself.** Starved viewers ask for more parents: a tracker gave about 5,000 answers a second for 25,000 viewers, and in run 2 about 1,200 for 33,000.
-- **The lab woke too often.** With a tenth of the crowd there, the kernel already took 14% of each machine. Packs woke every 2 ms, tunnels every 1 and the orchestrator every 2. They now wake every 16, 4 and 16.
+- **The lab woke too often.** With a fifth of the crowd there, the kernel already took 14% of each machine. Packs woke every 2 ms, tunnels every 1 and the orchestrator every 2. They now wake every 16, 4 and 16.
 - Three hosts failed in the last 20 ms, by sending an order to a pack that had just ended. That is fixed.
 
 ## Run 2, for comparison

@@ -70,6 +70,7 @@ share = {1 / trackers}
 def scenario(crowd: int, kbps: int, seed: int, by_hand: bool) -> str:
     scale, trackers = SCALES[kbps], math.ceil(crowd / VIEWERS_PER_TRACKER)
     regulars = group("regulars", math.ceil(FULL_REGULARS * crowd / FULL_CROWD), [0, 25], scale)
+    power = "" if by_hand else loss_of_power(trackers)
     return f"""# The final, for a crowd of {crowd:,} apps at {kbps} kbit/s.
 #
 # expect: served >= 0.99, on_time >= 0.995
@@ -91,7 +92,7 @@ loss = 0.05
 jitter_ms = 10
 regions = ["europe", "americas", "asia", "oceania"]
 rtt_ms = [[30, 110, 200, 280], [110, 50, 170, 160], [200, 170, 70, 130], [280, 160, 130, 40]]
-{regulars}{group("kickoff", crowd, [40, 130], scale)}{churn("crash")}{churn("pause")}{churn("cut")}{"" if by_hand else loss_of_power(trackers)}
+{regulars}{group("kickoff", crowd, [40, 130], scale)}{churn("crash")}{churn("pause")}{churn("cut")}{power}
 [[faults]]
 kind = "leave"
 during_s = [130, 250]
@@ -104,7 +105,7 @@ def main() -> None:
     parser.add_argument("viewers", type=int, help="how many join at kick-off")
     parser.add_argument("--kbps", type=int, choices=SCALES, default=500, help="the stream's bitrate")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--by-hand", action="store_true", help="you will cut the power of two machines yourself, at 130 s")
+    parser.add_argument("--by-hand", action="store_true", help="you will cut two machines' power yourself, at 130 s")
     options = parser.parse_args()
     if options.viewers < 1:
         parser.error("the crowd needs at least one viewer")

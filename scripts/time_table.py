@@ -59,15 +59,14 @@ def longest_step(viewer: Row) -> str:
 
 
 def joins(viewers: list[Row]) -> str:
-    rows = (
-        [name, *quantiles((wait(it, step) for it in viewers), [0.5, 0.9, 0.99, 0.999, 1])] for step, name in STEPS.items()
-    )
+    shares = [0.5, 0.9, 0.99, 0.999, 1]
+    rows = ([name, *quantiles((wait(it, step) for it in viewers), shares)] for step, name in STEPS.items())
     return table(["Seconds from asking", "Half", "90%", "99%", "99.9%", "Last"], rows)
 
 
 def rush(crowd: list[Row], kickoff: float) -> str:
-    steps = {"asked": "Asked", **STEPS}
-    rows = ([name, *quantiles((it[step] - kickoff for it in crowd), [0.5, 0.9, 0.99, 1])] for step, name in steps.items())
+    steps, shares = {"asked": "Asked", **STEPS}, [0.5, 0.9, 0.99, 1]
+    rows = ([name, *quantiles((it[step] - kickoff for it in crowd), shares)] for step, name in steps.items())
     return table(["Seconds from kick-off", "Half", "90%", "99%", "Last"], rows)
 
 
@@ -114,9 +113,8 @@ def last_ones(viewers: list[Row], samples: list[Row]) -> str:
         f"Asked from {tenth * 10:.0f} to {tenth * 10 + 10:.0f} s": lambda it: it["asked"] // 10 == tenth,
         f"Uplink under {upload:.0f} kbit/s": lambda it: it["upload_kbps"] < upload,
     }
-    rows = (
-        [name, *(f"{statistics.fmean(map(has, group)):.1%}" for group in (last, viewers))] for name, has in traits.items()
-    )
+    groups = (last, viewers)
+    rows = ([name, *(f"{statistics.fmean(map(has, it)):.1%}" for it in groups)] for name, has in traits.items())
     return table(["Why the last were last", "The slowest 1%", "All"], rows)
 
 

@@ -12,14 +12,14 @@ pub const QUICK_SIGNATURES: Fidelity = Fidelity { signatures: QUICK.signatures, 
 struct KeyedHash;
 
 impl Signatures for KeyedHash {
-    fn sign(&self, key: &[u8; 32], message: &[u8]) -> Signature {
+    fn sign(&self, key: &[u8; 32], message: &[u8]) -> Option<Signature> {
         let mut signature = [0; 64];
         blake3::Hasher::new_keyed(key).update(message).finalize_xof().fill(&mut signature);
-        signature
+        Some(signature)
     }
 
     fn verify(&self, key: &[u8; 32], message: &[u8], signature: &Signature) -> bool {
         // The fuzzer watches comparisons, and would copy the right signature out of a plain one.
-        blake3::hash(&self.sign(key, message)) == blake3::hash(signature)
+        self.sign(key, message).map(|it| blake3::hash(&it)) == Some(blake3::hash(signature))
     }
 }

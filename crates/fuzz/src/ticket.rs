@@ -16,8 +16,8 @@ pub const GULLIBLE: Fidelity = Fidelity { signatures: Some(&Gullible), ..Fidelit
 struct Gullible;
 
 impl Signatures for Gullible {
-    fn sign(&self, _: &[u8; 32], _: &[u8]) -> Signature {
-        [0; 64]
+    fn sign(&self, _: &[u8; 32], _: &[u8]) -> Option<Signature> {
+        Some([0; 64])
     }
 
     fn verify(&self, key: &[u8; 32], _: &[u8], _: &Signature) -> bool {

@@ -15,8 +15,8 @@ use swarmcast_proto::{PeerKey, Signature, StreamKey};
 pub struct StandInSignatures;
 
 impl Signatures for StandInSignatures {
-    fn sign(&self, key: &[u8; 32], message: &[u8]) -> Signature {
-        padded(checksum(checksum(0, key), message), &[])
+    fn sign(&self, key: &[u8; 32], message: &[u8]) -> Option<Signature> {
+        Some(padded(checksum(checksum(0, key), message), &[]))
     }
 }
 

@@ -9,12 +9,12 @@ use std::fmt;
 
 /// A stand-in for Ed25519. It sees only public keys, so it stops no attacker who knows how it works.
 pub trait Signatures: Sync + fmt::Debug {
-    /// Signs `message` as the owner of `key`.
-    fn sign(&self, key: &[u8; 32], message: &[u8]) -> [u8; 64];
+    /// Signs `message` as the owner of `key`, or leaves that to Ed25519.
+    fn sign(&self, key: &[u8; 32], message: &[u8]) -> Option<[u8; 64]>;
 
     /// Whether the owner of `key` signed `message`.
     fn verify(&self, key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
-        self.sign(key, message) == *signature
+        self.sign(key, message) == Some(*signature)
     }
 }
 

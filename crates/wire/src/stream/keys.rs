@@ -37,10 +37,9 @@ impl SigningKey {
 
     /// Signs `message`.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        if let Some(stand_in) = Fidelity::current().signatures {
-            return stand_in.sign(&self.stream().0, message);
-        }
-        self.0.sign(message).to_bytes()
+        let stand_in = Fidelity::current().signatures;
+        let signature = stand_in.and_then(|it| it.sign(&self.stream().0, message));
+        signature.unwrap_or_else(|| self.0.sign(message).to_bytes())
     }
 
     /// The secret that it shares with the owner of `other`, by X25519. `None` if that is no key.

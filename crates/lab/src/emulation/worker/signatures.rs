@@ -19,7 +19,7 @@ thread_local! {
     static GOOD: RefCell<FxHashMap<Signature, Signed>> = RefCell::default();
 }
 
-/// Until the result is dropped, this thread checks no good signature twice, and cannot sign.
+/// Until the result is dropped, this thread checks no good signature twice.
 pub fn remember() -> impl Drop {
     Fidelity { signatures: Some(&Remembered), ..Fidelity::REAL }.enter()
 }
@@ -28,8 +28,8 @@ pub fn remember() -> impl Drop {
 struct Remembered;
 
 impl Signatures for Remembered {
-    fn sign(&self, _: &[u8; 32], _: &[u8]) -> Signature {
-        unreachable!("a viewer signs nothing")
+    fn sign(&self, _: &[u8; 32], _: &[u8]) -> Option<Signature> {
+        None
     }
 
     fn verify(&self, key: &[u8; 32], message: &[u8], signature: &Signature) -> bool {
@@ -57,8 +57,8 @@ mod tests {
     #[test]
     fn a_remembered_signature_vouches_for_no_other_message_or_key() {
         let [key, other] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
-        let signature = key.sign(b"goal");
         let _remembering = super::remember();
+        let signature = key.sign(b"goal");
         for _ in 0..2 {
             assert!(key.stream().verify(b"goal", &signature));
             assert!(!key.stream().verify(b"miss", &signature));

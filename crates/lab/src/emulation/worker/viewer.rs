@@ -2,7 +2,6 @@
 
 use swarmcast_node::{Driver, Wakeups, clock, fresh_seed};
 use swarmcast_proto::edge::Fetch;
-use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{Event, Instant, ViewerConfig};
 
 use super::Fallible;
@@ -93,8 +92,6 @@ fn ask_to_watch(
     socket: &EmulatedSocket,
     behaviour: Behaviour,
 ) -> Fallible<Actor> {
-    // The lab is the seller too, and signs the ticket.
-    let _able_to_sign = Fidelity::REAL.enter();
     let config = context.configs.viewer(socket.host(), socket.link.local(), fresh_seed()?);
     let http = context.configs.http_sources(socket.host());
     Ok(Actor::new(behaviour, ViewerConfig { http, ..config }, clock::now()))
