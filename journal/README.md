@@ -1237,5 +1237,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5003. Two origins, and two changes of encoder](5003-two-changes-of-encoder.md)
 - [5350. Crates that show the design, and a shorter manual](5350-rooms.md)
 - [5351. Results up to 0.6](5351-results-up-to-0.6.md)
+- [5500. The final at full size, and where its time goes](5500-the-final-at-full-size.md)
 
 <!-- End of the list. -->
