@@ -18,6 +18,7 @@ mod late_feeds;
 mod memory;
 mod neighbours;
 mod no_peers;
+mod one_leader;
 mod origin_disasters;
 mod partitions;
 mod places;

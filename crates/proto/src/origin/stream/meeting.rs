@@ -2,12 +2,17 @@
 //!
 //! Only the one with the lower term decides, so the two cannot disagree. It gives way, unless more
 //! viewers follow it. It then takes a term above the other's, which gives way without counting again.
+//!
+//! A count means something only after a partition. A term that has just begun has had no time to gather
+//! viewers, so it stands, and the lead does not move back. See journal 5050.
 
 use crate::wire::Heartbeat;
 use crate::{Epoch, Instant, TimeDelta};
 
 /// For this long after we have stood still, what we know of our viewers is out of date.
 const WAKING: TimeDelta = TimeDelta::secs(2);
+/// Viewers who can hear of a new term have followed it within this long.
+const CHOOSING: TimeDelta = TimeDelta::secs(1);
 /// A viewer that lives on leases calls about this often.
 const CALL_MEMORY: TimeDelta = TimeDelta::secs(26);
 
@@ -29,6 +34,8 @@ pub(super) struct Meeting {
     pub woke: Option<Instant>,
     /// When a viewer first showed us a higher term, of which the other origin has told us nothing.
     pub outbid: Option<Instant>,
+    /// When the other origin was last heard to be standing by.
+    pub partner_stood_by: Option<Instant>,
     /// See [`Heartbeat::outranks`].
     pub outranks: Option<Epoch>,
 }
@@ -59,7 +66,8 @@ impl Meeting {
 
     /// Takes a new heartbeat of a partner that is active in a higher term than `ours`.
     pub fn judge(&self, now: Instant, ours: Epoch, theirs: &Heartbeat) -> Verdict {
-        match self.followers(now) > theirs.followers && theirs.outranks != Some(ours) {
+        let is_new = self.partner_stood_by.is_some_and(|it| now - it < CHOOSING);
+        match self.followers(now) > theirs.followers && theirs.outranks != Some(ours) && !is_new {
             true => Verdict::Outrank(theirs.epoch),
             false => Verdict::GiveWay,
         }
@@ -81,5 +89,13 @@ mod tests {
         assert_eq!(verdict(5.0, theirs), Verdict::GiveWay);
         assert_eq!(verdict(6.0, theirs), Verdict::Outrank(term(1)));
         assert_eq!(verdict(6.0, Heartbeat { outranks: Some(EPOCH), ..theirs }), Verdict::GiveWay);
+    }
+
+    #[test]
+    fn a_term_that_has_just_begun_stands_however_few_follow_it_yet() {
+        let meeting = Meeting { in_swarms: 9.0, partner_stood_by: Some(at(0)), ..Meeting::default() };
+        let theirs = Heartbeat { epoch: term(1), ..Heartbeat::default() };
+        assert_eq!(meeting.judge(at(0) + CHOOSING / 2, EPOCH, &theirs), Verdict::GiveWay);
+        assert_eq!(meeting.judge(at(0) + CHOOSING, EPOCH, &theirs), Verdict::Outrank(term(1)));
     }
 }
