@@ -111,9 +111,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     let (key, is_new) = obtain_key(args, &folder)?;
     let stream = key.stream();
     let mut log = open_log(args, folder, &key)?;
-    if is_new {
-        // Without it, the origin only waits to hear its partner.
-        _ = swarmcast_server::ShareFile::begin(&args.data);
+    if let Some(side) = args.standby.side().filter(|_| is_new) {
+        swarmcast_server::SavedShare::of(&key, side).begin();
     }
     let cap_file = cap_file::CapFile::start(&args.data, args.cap);
     let mut socket = listen(args)?;
@@ -255,6 +254,7 @@ pub fn assemble(
     let Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates } = parts;
     let (stream, max_delay) = (key.stream(), args.max_delay());
     let (partner, partner_watch) = args.standby.find(socket.beneath().local_addr()?).unzip();
+    let saved_share = args.standby.side().map(|it| swarmcast_server::SavedShare::of(&key, it));
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
     let config = OriginConfig {
@@ -277,7 +277,7 @@ pub fn assemble(
     let recorder = Recorder::start(log, socket.beneath().waker());
     let disk = DiskWatch::start(folder.clone(), args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
-    let share_file = swarmcast_server::ShareFile::open(&folder, &mut origin);
+    saved_share.iter().for_each(|it| origin.set_saved_edge_share(it.get()));
     origin.set_server_key(&server_key);
     let recent = swarmcast_store::log::recent(&folder, &stream);
     let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin, &recent);
@@ -293,7 +293,7 @@ pub fn assemble(
         Pipeline::new(ingest, recorder, disk, objects, bitrates),
         partner_watch,
         clock_file,
-        share_file,
+        saved_share,
     ))
 }
 

@@ -214,6 +214,12 @@ impl Stream {
         let is_due = self.fault.as_ref().is_none_or(|(_, at)| clock::now() - *at >= RETRY_INTERVAL);
         if self.record.stage == Stage::Open && self.running.is_none() && is_due {
             let created = host.store.folder(id).create().context("its folder cannot be made");
+            // The catalogue says so for both servers, which an empty folder does not.
+            let side = host.args.server.standby.side();
+            if let Some(side) = side.filter(|_| !self.summary().has_begun()) {
+                let key = swarmcast_proto::SigningKey::from_bytes(&host.secret.of_stream(id));
+                swarmcast_server::SavedShare::of(&key, side).begin();
+            }
             self.renew_site(host, id);
             let (site, outputs) = (&mut self.site, (self.report.clone(), self.ledger.clone()));
             match created

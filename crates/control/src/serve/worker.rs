@@ -162,10 +162,6 @@ impl Worker {
         let Args { server: args, encoders: encoder_args, .. } = &*self.args;
         let mut log = origin::open_log(args, DataFolder::lock(&self.folder)?, &self.key)?;
         origin::describe_log(&log, status);
-        // A server with a new disk learns of a match only from its partner, which it therefore hears.
-        if log.last_epoch().is_none() && args.edge.edge.is_some() {
-            _ = swarmcast_server::ShareFile::begin(&self.folder);
-        }
         let renditions = self.settings.renditions().map_err(|it| anyhow!(it))?;
         let mut ingest = Ingest::builder(renditions, socket.beneath().waker())?;
         log.share_disk();

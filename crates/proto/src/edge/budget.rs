@@ -7,7 +7,7 @@
 //! An origin that is not heard may be alive, and go on renewing and granting. So while the two are parted, unseen
 //! places count for good, and each origin leaves the other half of what was free.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::account::{Account, Change};
 use super::admission::{ADMISSION_LIFE, Admission, EdgeTotal, Elsewhere};
@@ -45,6 +45,8 @@ pub(crate) struct Standing {
     pub is_parted: bool,
     /// What its partner last said, if that has ever been heard.
     pub partners: Option<EdgeTotal>,
+    /// When we sent the latest heartbeat that the partner is known to have had.
+    pub confirmed: Option<Instant>,
 }
 
 struct Parting {
@@ -75,6 +77,8 @@ pub(crate) struct Budget {
     certain_share: f64,
     parting: Option<Parting>,
     total: EdgeTotal,
+    /// The totals that the partner may take for the latest, each with when we began to tell it, while we lead in touch.
+    told: VecDeque<(Instant, EdgeTotal)>,
     kept_for_partner: Option<Rate>,
     leases_out: LeasesOut,
 }
@@ -96,6 +100,7 @@ impl Budget {
             certain_share: 0.0,
             parting: None,
             total: EdgeTotal::default(),
+            told: VecDeque::new(),
             kept_for_partner: None,
             leases_out: LeasesOut::default(),
         }
@@ -155,6 +160,7 @@ impl Budget {
             let others = theirs.others.less(others);
             self.only_partners = EdgeTotal { places: theirs.places.less(places), others };
         }
+        self.follow_told(now, standing);
         let unplaced = all.iter().filter(|it| it.is_counted()).map(|it| it.leases.unplaced);
         let leased = (places + unplaced.sum()).min(standing.whole);
         self.leases_out.cover(leased, self.last_end(now, places), standing.whole);
@@ -164,6 +170,25 @@ impl Budget {
         self.follow_certain_share(standing.part, pool);
         self.admit(now, standing, pool, all);
         self.cut_places(now, standing, all);
+    }
+
+    fn follow_told(&mut self, now: Instant, standing: Standing) {
+        let Some(confirmed) = standing.confirmed.filter(|_| standing.is_active && !standing.is_parted)
+        else {
+            return self.told.clear();
+        };
+        self.told.push_back((now, self.total));
+        let had = self.told.partition_point(|&(since, _)| since < confirmed);
+        self.told.drain(..had.saturating_sub(1));
+    }
+
+    /// What the partner would leave us if we were parted now, whichever of our totals it had last.
+    fn left_by_partner(&self, part: Rate, place: Rate) -> Option<Rate> {
+        let left = |&(_, EdgeTotal { places, others }): &(Instant, EdgeTotal)| {
+            // In less than a place the partner could let nobody in.
+            places + beyond_places(part, places, others).max(place)
+        };
+        self.told.iter().map(left).min()
     }
 
     fn unseen(&self) -> Rate {
@@ -227,9 +252,11 @@ impl Budget {
             }
             return;
         }
+        // The partner takes half of what it knows to be free.
+        let agreed = self.told.iter().map(|(_, it)| it.places).fold(self.total.places, Rate::min);
         let parting = self.parting.get_or_insert(Parting {
             ties: Ties::new(self.side, unix_s, partners.is_some()),
-            places: if self.has_been_in_touch { self.total.places } else { Rate::ZERO },
+            places: if self.has_been_in_touch { agreed } else { Rate::ZERO },
             abroad: Rate::ZERO,
         });
         // Since before this origin started, the other may have been gathering every place.
@@ -248,7 +275,7 @@ impl Budget {
         let (others, until) = self.partners_others;
         let others = lost.sum::<Rate>() + if now < until { others } else { Rate::ZERO };
         let Some(parting) = &self.parting else { return part.less(others) };
-        let theirs = parting.abroad + part.less(parting.places).scaled(0.5).max(others);
+        let theirs = parting.abroad + beyond_places(part, parting.places, others);
         part.less(theirs).max(part.scaled(self.saved_share))
     }
 
@@ -288,16 +315,19 @@ impl Budget {
         let free = pool.less(taken + unheard);
         let mut liable = sum(&Account::liability) + unheard;
         let most_liable = liable.max(pool);
+        let place = all.iter().map(|it| it.leases.new_place).max().unwrap_or_default();
+        // A parting is noticed only after a silence, so we keep to our part of one all the time.
+        let confirmed = self.left_by_partner(standing.part, place).filter(|&it| it < pool);
 
         let claim = |it: &Account| it.weight + it.leases.taken.ratio(taken);
         let all_claims = all.iter().map(|it| claim(it)).sum::<f64>().max(f64::MIN_POSITIVE);
         let claims = Vec::from_iter(all.iter().map(|it| claim(it) / all_claims));
         // Just after a start, a tracker that has yet to call may hold anything.
         let is_early = is_shared && now - self.started < ADMISSION_LIFE;
-        let steps = steps(now, pool, if is_early { Rate::ZERO } else { free }, &all, &claims);
+        let steps = steps(now, (pool, place), if is_early { Rate::ZERO } else { free }, &all, &claims);
         for ((account, claim), step) in all.iter_mut().zip(claims).zip(steps) {
             let (own, others) = (account.leases.taken, liable.less(account.liability()));
-            let ceiling = (own + step).min(pool.less(others));
+            let ceiling = (own + step).min(confirmed.unwrap_or(pool).less(others));
             liable = others + account.liability().max(ceiling);
             account.admission = Admission {
                 pool,
@@ -306,7 +336,10 @@ impl Budget {
                     places: all_placed.less(placed(account)),
                     unseen,
                 },
-                ceiling: if is_shared { ceiling } else { UNLIMITED },
+                ceiling: match is_shared {
+                    true => ceiling,
+                    false => confirmed.map_or(UNLIMITED, |it| it.less(others)),
+                },
                 left: account.leases.moves.left,
                 left_by_others: standing.part.less(all_owed.less(owed(account))),
                 cut_to: None,
@@ -342,14 +375,20 @@ impl Budget {
     }
 }
 
+/// What an origin leaves to one that it does not hear, beyond the `places` that both knew of: half of the rest, or
+/// the `others` that it last told of with a step for those to grow by.
+fn beyond_places(part: Rate, places: Rate, others: Rate) -> Rate {
+    let step = if others > Rate::ZERO { part.scaled(STEP_SHARE) } else { Rate::ZERO };
+    part.less(places).scaled(0.5).max(others + step)
+}
+
 fn counted<'a>(all: &'a mut [&mut Account]) -> Vec<&'a mut Account> {
     all.iter_mut().filter(|it| it.is_counted()).map(|it| &mut **it).collect()
 }
 
 /// How much of what is `free` each server may grant next. Less than a place may be of no use, so one after another
 /// has that much first.
-fn steps(now: Instant, pool: Rate, free: Rate, all: &[&mut Account], claims: &[f64]) -> Vec<Rate> {
-    let place = all.iter().map(|it| it.leases.new_place).max().unwrap_or_default();
+fn steps(now: Instant, (pool, place): (Rate, Rate), free: Rate, all: &[&mut Account], claims: &[f64]) -> Vec<Rate> {
     let step = pool.scaled(STEP_SHARE).max(place.scaled(FEW_PLACES));
     let refusing = Vec::from_iter((0..all.len()).filter(|&it| all[it].leases.is_refusing));
     let turn = refusing.get((now.as_micros() / TURN.as_micros()) as usize % refusing.len().max(1));

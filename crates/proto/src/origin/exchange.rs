@@ -5,7 +5,7 @@ use crate::edge::{EdgeStats, EdgeTotal};
 use crate::slot_holder::SlotHolder;
 use crate::tracker::{OriginOffer, Reliance};
 use crate::wire::{Cutoff, SwarmLoad};
-use crate::{Manifest, Rate, Rendition, TimeDelta};
+use crate::{Instant, Manifest, Rate, Rendition, TimeDelta};
 
 /// From the stream to the frontend, in each tick.
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
@@ -27,6 +27,8 @@ pub(super) struct PartnerStatus {
     pub is_heard: bool,
     /// It hears us as well. Otherwise it is leaving us a part of the budget, and we must do the same.
     pub is_in_touch: bool,
+    /// When we sent the latest heartbeat that it is known to have had.
+    pub confirmed: Instant,
     /// What it last gave as its [`LeaseStatus::on_edge`], if it has ever been heard.
     pub on_edge: Option<EdgeTotal>,
 }

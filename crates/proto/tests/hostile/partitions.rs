@@ -139,3 +139,19 @@ fn parted_servers_keep_to_the_edges_budget_though_an_origin_restarts_meanwhile()
         assert!((0.6..=1.0).contains(&peak), "seed {seed}: {peak}");
     }
 }
+
+/// The origin lets the first crowd in before it can notice the silence, and the standby never hears of it.
+#[test]
+fn a_rush_at_the_moment_of_a_parting_keeps_to_the_edges_budget() {
+    for (trackers, holders) in [(0, 0), (0, 3), (1, 0)] {
+        let mut swarm = closed_port(trackers, true);
+        (0..holders).for_each(|_| join_the_edge(&mut swarm));
+        swarm.run(secs(15));
+        (0..12).for_each(|_| join_the_edge(&mut swarm));
+        let side = BTreeSet::from_iter([&swarm.trackers[..], &swarm.audience, &[ORIGIN]].concat());
+        part(&mut swarm, &side, Cut::BothWays);
+        (0..12).for_each(|_| join_the_edge(&mut swarm));
+        let peak = peak_use(&mut swarm, secs(60));
+        assert!((0.6..=1.0).contains(&peak), "{trackers} trackers, {holders} holders: {peak}");
+    }
+}

@@ -11,7 +11,7 @@ mod clock_file;
 mod partner;
 mod pipeline;
 mod rewind_share;
-mod share_file;
+mod saved_share;
 mod shared_budget;
 mod snapshot;
 
@@ -29,7 +29,7 @@ pub use self::clock_file::ClockFile;
 pub use self::partner::PartnerWatch;
 pub use self::pipeline::Pipeline;
 use self::rewind_share::RewindShare;
-pub use self::share_file::ShareFile;
+pub use self::saved_share::SavedShare;
 pub use self::shared_budget::SharedBudget;
 use self::shared_budget::{Member, Promises};
 pub use self::snapshot::{DeclaredRate, PartnerSnapshot, PipelineSnapshot, Snapshot};
@@ -77,7 +77,7 @@ pub struct Server {
     pipeline: Pipeline,
     partner: Option<PartnerWatch>,
     clock_file: ClockFile,
-    share_file: ShareFile,
+    saved_share: Option<SavedShare>,
     calendar: clock::Calendar,
     next_sharing: Instant,
     awaiting_leases: usize,
@@ -100,7 +100,7 @@ impl Server {
         mut pipeline: Pipeline,
         partner: Option<PartnerWatch>,
         clock_file: ClockFile,
-        share_file: ShareFile,
+        saved_share: Option<SavedShare>,
     ) -> Self {
         pipeline.start_hls(&mut driver);
         Self {
@@ -109,7 +109,7 @@ impl Server {
             pipeline,
             partner,
             clock_file,
-            share_file,
+            saved_share,
             calendar: clock::Calendar::default(),
             next_sharing: Instant::LONG_AGO,
             awaiting_leases: 0,
@@ -241,7 +241,7 @@ impl Server {
             self.clock_file.update(self.driver.role(), is_resent);
         }
         if self.partner.is_some() {
-            self.share_file.update(self.driver.role());
+            self.saved_share.iter_mut().for_each(|it| it.update(self.driver.role()));
         }
         self.events.extend(self.pipeline.notices().map(Event::Notice));
         Ok(())

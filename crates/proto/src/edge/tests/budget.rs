@@ -15,6 +15,7 @@ const ALONE: Standing = Standing {
     is_active: true,
     is_parted: false,
     partners: None,
+    confirmed: None,
 };
 
 /// The origin's own frontend, and three trackers.
@@ -115,7 +116,8 @@ fn a_standby_leaves_room_for_the_repairs_that_the_other_had_granted() {
     let mut rig = Rig::new(Standing { is_active: false, partners: Some(theirs), ..ALONE });
     (rig.standing.is_active, rig.standing.is_parted) = (true, true);
     let Admission { pool, elsewhere, .. } = rig.run(1);
-    assert_eq!(percent(pool.less(elsewhere.taken)), 10);
+    // They may have grown by a step since the last heartbeat.
+    assert_eq!(percent(pool.less(elsewhere.taken)), 10 - 8);
     assert_eq!(percent(rig.run(35).pool), 40);
 }
 
