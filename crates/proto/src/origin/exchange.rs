@@ -115,6 +115,8 @@ pub(super) struct FrontendDemand {
 pub(super) struct CopyDemand {
     /// What keeps the other origin up with the generations that we sign.
     pub live: Rate,
+    /// The same, with no busy scene and nothing to catch up on.
+    pub usual: Rate,
     /// Older generations or saved input are waiting to be sent.
     pub has_backlog: bool,
     /// What it has lately sent, of both kinds.

@@ -118,14 +118,16 @@ impl Demands<'_> {
         self.swarms.iter().map(|swarm| swarm.essential).sum()
     }
 
-    /// What the copy is sure of. It always leaves the swarms their sources. Up to a share of the cap it
-    /// goes before the other needs of viewers, whom the other origin can feed once it has the copy.
+    /// What the copy is sure of. Its usual rate is never offered to viewers, so nobody comes to rely on that, and
+    /// it always leaves the swarms their sources. For more it waits on those who are watching. See journal 5052.
     fn least_copy(&self) -> Rate {
         let backfill = if self.copy.has_backlog { LEAST_BACKFILL_SHARE } else { 0.0 };
         let joins = self.capacity.scaled(self.params.least_join_share);
         let free = self.capacity.less(self.promised + joins);
-        let sure = self.capacity.scaled(SURE_COPY_SHARE).min(free.less(self.sources));
-        (self.copy.live + self.capacity.scaled(backfill)).min(sure.max(free.less(self.essential())))
+        let sure = self.copy.usual.min(self.capacity.scaled(SURE_COPY_SHARE));
+        let vital: Rate = self.swarms.iter().map(|swarm| swarm.vital).sum();
+        let most = sure.min(free.less(self.sources)).max(free.less(self.essential() + vital));
+        (self.copy.live + self.capacity.scaled(backfill)).min(most)
     }
 
     /// What each would get, if joins and new leases asked for this much.
@@ -223,7 +225,7 @@ mod tests {
     }
 
     #[test]
-    fn the_live_copy_comes_after_only_a_swarms_source_and_backfill_after_all_else() {
+    fn only_the_copys_usual_rate_goes_before_viewers_and_backfill_comes_after_all_else() {
         let shares = |sources, essential, growth| {
             let [sources, essential, growth, live, in_use] =
                 [sources, essential, growth, 10, 50].map(Rate::kbps);
@@ -232,13 +234,13 @@ mod tests {
                 &[SwarmNeeds { essential, counted, growth, comfort: growth, vital, weight: 1.0 }];
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
             let (promised, joins) = (Rate::ZERO, Rate::ZERO);
-            let copy = CopyDemand { live, has_backlog: true, in_use };
+            let copy = CopyDemand { live, usual: Rate::kbps(8), has_backlog: true, in_use };
             let ledger =
                 Demands { params, capacity, promised, joins, swarms, sources, copy }.ledger();
             [ledger.swarms[0], ledger.copy].map(Rate::as_kbps)
         };
         let crowded = [shares(86, 96, 96), shares(20, 96, 96), shares(20, 45, 500)];
-        assert_eq!((crowded, shares(7, 7, 7)), ([[96, 4], [87, 13], [87, 13]], [7, 53]));
+        assert_eq!((crowded, shares(7, 7, 7)), ([[96, 4], [92, 8], [92, 8]], [7, 53]));
     }
 
     #[test]

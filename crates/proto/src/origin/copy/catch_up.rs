@@ -52,7 +52,7 @@ impl Role for CatchUp {
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.copier.set_share(now, self.copier.demand(now, Rate::ZERO), self.share);
+            self.copier.set_share(now, self.copier.demand(now, Rate::ZERO, Rate::ZERO), self.share);
         }
         self.copier.on_timer(now, self.partner, net);
     }

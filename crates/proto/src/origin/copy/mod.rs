@@ -262,14 +262,15 @@ impl Copier {
         }
     }
 
-    /// What it asks of the cap, while we sign video at this rate.
-    pub(super) fn demand(&self, now: Instant, signing: Rate) -> CopyDemand {
+    /// What it asks of the cap, while we are `signing` video at this rate, and the `usual` outside busy scenes.
+    pub(super) fn demand(&self, now: Instant, signing: Rate, usual: Rate) -> CopyDemand {
         if !self.link.is_up(now) {
             return CopyDemand::default();
         }
         let waiting = Rate::of(self.link.waiting_bytes(Lane::Live), CATCH_UP_TIME);
         CopyDemand {
             live: signing.scaled(LIVE_COST) + waiting.min(signing.scaled(MOST_CATCH_UP)),
+            usual: usual.min(signing).scaled(LIVE_COST),
             has_backlog: self.link.waiting_bytes(Lane::Backfill) > 0 || waiting > signing,
             in_use: self.link.pace.sent_rate,
         }

@@ -177,7 +177,7 @@ impl End {
     fn turn(&mut self, now: Instant) -> Vec<Vec<u8>> {
         if now.as_micros() % 100_000 == 0 {
             self.record();
-            let demand = self.copier.demand(now, self.signing.map_or(Rate::ZERO, |_| VIDEO));
+            let demand = self.copier.demand(now, self.signing.map_or(Rate::ZERO, |_| VIDEO), VIDEO);
             self.copier.set_share(now, demand, SHARE);
         }
         if self.tasks.front().is_some_and(|it| it.0 <= now && !self.is_disk_hung) {
