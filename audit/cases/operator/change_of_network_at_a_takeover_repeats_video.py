@@ -1,5 +1,5 @@
 """The origin dies, and a standby that never heard it starts on a feed that is about 6 s behind. A viewer should then
-skip 30 s. One whose address changes at that moment plays those seconds twice. P10, P143, P418.
+skip 8 s. One whose address changes at that moment plays those seconds twice. P10, P143, P418.
 
 The control keeps its address.
 """
@@ -8,7 +8,7 @@ import time
 
 from _common import BOX, KEY, clip, encoder, failed, origin, pictures, said, sh, stop, verdict, wait_for
 
-clip(seconds=67)
+clip(seconds=45)
 number = {it: n for n, it in enumerate(pictures("clip.mp4")[0])}
 FIRST, SECOND = "11.1.0.1:7350", "11.1.1.1:7350"
 first, link, _ = origin(
@@ -34,7 +34,7 @@ origin(
     "a/key",
 )
 encoder("encoder", f"rtmp://127.0.0.1:1936/live/{KEY}", before=["-ss", "16"])
-time.sleep(42)
+time.sleep(20)
 [it.terminate() for it in viewers], [it.wait(10) for it in viewers]
 twice = {}
 for name in ["control", "moved"]:

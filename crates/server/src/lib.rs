@@ -32,7 +32,7 @@ pub use ingest::{
 pub use recorder::{Progress, Recorder};
 pub use server::{
     CatchUpServer, Change, ClockFile, CopyStatus, DeclaredRate, Event, PartnerSnapshot,
-    PartnerWatch, Pipeline, PipelineSnapshot, Server, ServerError, SavedShare, SharedBudget,
+    PartnerWatch, Pipeline, PipelineSnapshot, SavedShare, Server, ServerError, SharedBudget,
     Snapshot,
 };
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

@@ -173,7 +173,8 @@ impl Budget {
     }
 
     fn follow_told(&mut self, now: Instant, standing: Standing) {
-        let Some(confirmed) = standing.confirmed.filter(|_| standing.is_active && !standing.is_parted)
+        let Some(confirmed) =
+            standing.confirmed.filter(|_| standing.is_active && !standing.is_parted)
         else {
             return self.told.clear();
         };
@@ -324,7 +325,8 @@ impl Budget {
         let claims = Vec::from_iter(all.iter().map(|it| claim(it) / all_claims));
         // Just after a start, a tracker that has yet to call may hold anything.
         let is_early = is_shared && now - self.started < ADMISSION_LIFE;
-        let steps = steps(now, (pool, place), if is_early { Rate::ZERO } else { free }, &all, &claims);
+        let steps =
+            steps(now, (pool, place), if is_early { Rate::ZERO } else { free }, &all, &claims);
         for ((account, claim), step) in all.iter_mut().zip(claims).zip(steps) {
             let (own, others) = (account.leases.taken, liable.less(account.liability()));
             let ceiling = (own + step).min(confirmed.unwrap_or(pool).less(others));
@@ -388,7 +390,13 @@ fn counted<'a>(all: &'a mut [&mut Account]) -> Vec<&'a mut Account> {
 
 /// How much of what is `free` each server may grant next. Less than a place may be of no use, so one after another
 /// has that much first.
-fn steps(now: Instant, (pool, place): (Rate, Rate), free: Rate, all: &[&mut Account], claims: &[f64]) -> Vec<Rate> {
+fn steps(
+    now: Instant,
+    (pool, place): (Rate, Rate),
+    free: Rate,
+    all: &[&mut Account],
+    claims: &[f64],
+) -> Vec<Rate> {
     let step = pool.scaled(STEP_SHARE).max(place.scaled(FEW_PLACES));
     let refusing = Vec::from_iter((0..all.len()).filter(|&it| all[it].leases.is_refusing));
     let turn = refusing.get((now.as_micros() / TURN.as_micros()) as usize % refusing.len().max(1));

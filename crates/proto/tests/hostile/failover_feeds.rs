@@ -85,7 +85,7 @@ fn a_standby_that_has_never_heard_the_origin_repeats_no_keyframe_that_was_played
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
         let lag = TimeDelta::millis(1_200);
         swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
-        swarm.run(TimeDelta::secs(37));
+        swarm.run(TimeDelta::secs(15));
         assert_all_follow(&swarm, STANDBY);
     }
 }
@@ -354,10 +354,7 @@ fn a_lagging_standby_that_has_never_heard_the_origin_takes_no_newcomer_back_in_t
     swarm.run(TimeDelta::secs(2));
     swarm.assert_all_play();
     swarm.hosts.remove(&ORIGIN);
-    swarm.promises.repeats = Some(0);
-    swarm.run(TimeDelta::secs(37));
-    assert_all_follow(&swarm, STANDBY);
-    assert_eq!(swarm.promises.repeats, Some(0));
+    assert_eq!(repeats_at_takeover(&mut swarm), 0);
 }
 
 /// The origin's feed is to lose the keyframe whose time is returned, and this much `before` it.
@@ -396,5 +393,23 @@ fn nor_does_it_if_the_origin_is_lost_just_afterwards() {
         swarm.run(keyframe + TimeDelta::millis(after_ms) - swarm.now);
         swarm.hosts.remove(&ORIGIN);
         assert_eq!(repeats_at_takeover(&mut swarm), 0, "lost {after_ms} ms after it");
+    }
+}
+
+#[test]
+fn viewers_learn_the_lag_of_a_standby_that_has_never_heard_the_origin_from_a_keyframe_that_comes_again()
+ {
+    for lag in [2, 6, 15].map(TimeDelta::secs) {
+        let mut swarm = pair_with(2, |_| {});
+        swarm.run(TimeDelta::secs(16));
+        cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        swarm.origin_at(STANDBY).1.connect_with_lag(lag);
+        // The rig counts a feed's lag as lateness.
+        (swarm.promises.late, swarm.promises.repeats) = (Some(Default::default()), Some(0));
+        // Its feed begins after that lag, and has nothing new for as long again.
+        swarm.run(lag * 2 + TimeDelta::secs(5));
+        assert_all_follow(&swarm, STANDBY);
+        assert_eq!(swarm.promises.repeats, Some(0), "{lag:?}");
     }
 }

@@ -25,7 +25,8 @@ impl SavedShare {
     }
 
     fn kept_in(folder: &Path, key: &SigningKey, side: usize) -> Self {
-        let name = blake3::derive_key("swarmcast edge share name", &key.sign(b"swarmcast edge share"));
+        let name =
+            blake3::derive_key("swarmcast edge share name", &key.sign(b"swarmcast edge share"));
         let path = folder.join(format!("swarmcast-edge-share-{}-{side}", hex::encode(&name[..16])));
         let saved = fs::read_to_string(&path).ok().and_then(|it| it.parse().ok());
         Self { path, saved: saved.filter(|it| (0.0..=FIRST_SHARE).contains(it)).unwrap_or(0.0) }
@@ -62,8 +63,9 @@ mod tests {
     #[test]
     fn a_share_outlasts_a_run_but_is_no_other_sides_or_streams() {
         let memory = tempfile::tempdir().unwrap();
-        let open =
-            |key, side| SavedShare::kept_in(memory.path(), &SigningKey::from_bytes(&[key; 32]), side);
+        let open = |key, side| {
+            SavedShare::kept_in(memory.path(), &SigningKey::from_bytes(&[key; 32]), side)
+        };
         open(1, 0).begin();
         assert_eq!([open(1, 0), open(1, 1), open(2, 0)].map(|it| it.get()), [0.5, 0.0, 0.0]);
         open(1, 0).save(0.125);

@@ -185,7 +185,8 @@ impl Rig {
         (account.is_heard, account.is_following, account.weight) = (true, true, 1.0);
         let (is_active, is_parted) = (side == Side::Primary, partners.is_none());
         let (whole, part) = Default::default();
-        let standing = Standing { whole, part, unix_s: 0, is_active, is_parted, partners, confirmed: None };
+        let standing =
+            Standing { whole, part, unix_s: 0, is_active, is_parted, partners, confirmed: None };
         self.pair = Some((Budget::new(&EdgeParams::DEFAULT, side, self.now), account, standing));
         self.divide();
     }

@@ -93,7 +93,8 @@ mod tests {
 
     #[test]
     fn a_term_that_has_just_begun_stands_however_few_follow_it_yet() {
-        let meeting = Meeting { in_swarms: 9.0, partner_stood_by: Some(at(0)), ..Meeting::default() };
+        let meeting =
+            Meeting { in_swarms: 9.0, partner_stood_by: Some(at(0)), ..Meeting::default() };
         let theirs = Heartbeat { epoch: term(1), ..Heartbeat::default() };
         assert_eq!(meeting.judge(at(0) + CHOOSING / 2, EPOCH, &theirs), Verdict::GiveWay);
         assert_eq!(meeting.judge(at(0) + CHOOSING, EPOCH, &theirs), Verdict::Outrank(term(1)));

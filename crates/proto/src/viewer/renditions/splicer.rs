@@ -4,6 +4,7 @@
 //! a switch is by date, and the new rendition begins at its first keyframe after the last play.
 //!
 //! Two origins' dates may differ by any amount, so across a takeover a keyframe is also known by its name.
+//! One that comes again shows the lag of an origin that could not measure that itself. See journal 5053.
 
 use std::collections::VecDeque;
 
@@ -43,6 +44,15 @@ struct LastPlay {
     delay: TimeDelta,
 }
 
+/// A keyframe that has been played.
+#[derive(Clone, Copy)]
+struct Named {
+    /// Its [`Manifest::picture_id`].
+    id: u32,
+    at: Instant,
+    date: Instant,
+}
+
 /// A switch that has yet to reach its keyframe.
 #[derive(Clone, Copy)]
 struct Cut {
@@ -67,8 +77,10 @@ pub(crate) struct Splicer {
     pub last_skip: Option<Instant>,
     /// The latest keyframe played.
     keyframe: Option<Position>,
-    /// The [`Manifest::picture_id`]s of the latest keyframes played, oldest first, and when each was.
-    names: VecDeque<(u32, Instant)>,
+    /// The latest that had names, oldest first.
+    names: VecDeque<Named>,
+    /// A run that has brought one of those again, and how much later it dated that.
+    shown_lag: Option<(Epoch, TimeDelta)>,
     cut: Option<Cut>,
     /// What a rendition that was left had in hand, when it was left, and the delay that it kept.
     remainder: Option<(VecDeque<Event>, Instant, TimeDelta)>,
@@ -132,11 +144,17 @@ impl Splicer {
     fn may_go_back(&self, now: Instant, manifest: &Manifest, delay: TimeDelta) -> bool {
         let run = manifest.id.epoch.run();
         let Some(last) = self.last.filter(|last| last.position.0 != run) else { return false };
-        let is_it = |&(id, at): &_| manifest.picture_id() == Some(id) && now - at < NAME_MEMORY;
+        let shown = self.shown_lag.filter(|&(of, _)| of == run);
+        let lag = shown.map_or(LONGEST_FEED_LAG, |(_, lag)| lag + SKEW);
         let may_be_older = manifest.is_lag_unknown()
             && last.position.0.is_standby() != run.is_standby()
-            && now - delay - LONGEST_FEED_LAG < last.at - last.delay;
-        may_be_older || self.names.iter().any(is_it)
+            && now - delay - lag < last.at - last.delay;
+        may_be_older || self.played_before(now, manifest).is_some()
+    }
+
+    fn played_before(&self, now: Instant, manifest: &Manifest) -> Option<&Named> {
+        let id = manifest.picture_id()?;
+        self.names.iter().find(|it| it.id == id && now - it.at < NAME_MEMORY)
     }
 
     /// What comes from now on is of another rendition. `at` is the keyframe that the old one had reached.
@@ -206,6 +224,9 @@ impl Splicer {
         if let Event::Play { generation, delay, .. } = &event
             && self.may_go_back(now, generation.manifest(), *delay)
         {
+            if let Some(played) = self.played_before(now, generation.manifest()) {
+                self.shown_lag = Some((generation.id().epoch.run(), now - *delay - played.date));
+            }
             self.cut(None, Instant::LONG_AGO);
         }
         if let Event::Play { generation, .. } = &event
@@ -264,8 +285,9 @@ impl Splicer {
                 }
                 if generation.manifest().keyframe {
                     self.keyframe = Some(position);
-                    self.names.retain(|&(_, at)| now - at < NAME_MEMORY);
-                    self.names.extend(generation.manifest().picture_id().map(|id| (id, now)));
+                    self.names.retain(|it| now - it.at < NAME_MEMORY);
+                    let named = |id| Named { id, at: now, date: now - *delay };
+                    self.names.extend(generation.manifest().picture_id().map(named));
                 }
                 self.last =
                     Some(LastPlay { expected: id.next(), position, at: now, delay: *delay });
