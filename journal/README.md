@@ -1235,6 +1235,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5001. Doubt that did not end](5001-doubt-that-did-not-end.md)
 - [5002. One name for one video](5002-one-name-for-one-video.md)
 - [5003. Two origins, and two changes of encoder](5003-two-changes-of-encoder.md)
+- [5050. A new term stands](5050-a-new-term-stands.md)
+- [5051. Three ways past the edge's budget](5051-three-ways-past-the-budget.md)
+- [5052. What the copy is sure of](5052-what-the-copy-is-sure-of.md)
+- [5053. A lag that viewers can see](5053-a-lag-that-viewers-can-see.md)
 - [5350. Crates that show the design, and a shorter manual](5350-rooms.md)
 - [5351. Results up to 0.6](5351-results-up-to-0.6.md)
 - [5500. The final at full size, and where its time goes](5500-the-final-at-full-size.md)
