@@ -37,10 +37,20 @@ struct State {
     mailbox: Mailbox,
     /// Only the latest reader is given anything.
     reader: u64,
-    is_read: bool,
+    presence: Presence,
     waker: Option<Waker>,
     routine_until: Instant,
     has_shown_ticket: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Presence {
+    /// A request of its own awaits a reply.
+    Waiting,
+    /// The last has had one.
+    Answered,
+    /// It closed its connection before that, as a page does that is being left.
+    Gone,
 }
 
 /// How long a reply may wait.
@@ -97,7 +107,7 @@ impl Tab {
 
     /// Whether a request waits for what is pushed.
     pub fn is_read(&self) -> bool {
-        self.state.lock().is_read
+        self.state.lock().presence == Presence::Waiting
     }
 
     /// A POST has come. Any earlier one ends at once.
@@ -105,7 +115,7 @@ impl Tab {
         let (mut state, Wait { hold, gather }) = (self.state.lock(), wait);
         state.mailbox.gather = gather;
         state.mailbox.on_post(now, hold, datagrams);
-        (state.reader, state.is_read) = (state.reader + 1, true);
+        (state.reader, state.presence) = (state.reader + 1, Presence::Waiting);
         state.waker.take().into_iter().for_each(Waker::wake);
         Reader { tab: self, number: state.reader }
     }
@@ -114,8 +124,8 @@ impl Tab {
 impl Drop for Reader<'_> {
     fn drop(&mut self) {
         let mut state = self.tab.state.lock();
-        if state.reader == self.number {
-            (state.is_read, state.waker) = (false, None);
+        if state.reader == self.number && state.presence == Presence::Waiting {
+            (state.presence, state.waker) = (Presence::Gone, None);
         }
     }
 }
@@ -127,9 +137,12 @@ impl Reader<'_> {
         poll_fn(|context| {
             loop {
                 let (now, mut state) = (clock::now(), self.tab.state.lock());
-                let (due, is_latest) = (state.mailbox.due(), state.reader == self.number);
-                if !is_latest || due <= now {
-                    return Poll::Ready(is_latest.then(|| state.mailbox.take(now)));
+                let due = state.mailbox.due();
+                if state.reader != self.number {
+                    return Poll::Ready(None);
+                } else if due <= now {
+                    (state.presence, state.waker) = (Presence::Answered, None);
+                    return Poll::Ready(Some(state.mailbox.take(now)));
                 }
                 state.waker = Some(context.waker().clone());
                 drop(state);
@@ -179,7 +192,8 @@ impl Default for Mailboxes {
 
 impl Mailboxes {
     pub fn get(&self, address: SocketAddr) -> Option<Arc<Tab>> {
-        self.table.of(address).get(&address)?.upgrade()
+        let tab = self.table.of(address).get(&address)?.upgrade();
+        tab.filter(|it| it.state.lock().presence != Presence::Gone)
     }
 
     /// The tab at `address`, which is new unless somebody holds it.
@@ -190,7 +204,7 @@ impl Mailboxes {
             let state = Mutex::new(State {
                 mailbox: Mailbox::default(),
                 reader: 0,
-                is_read: false,
+                presence: Presence::Answered,
                 waker: None,
                 routine_until: now + ROUTINE_INTERVAL * ROUTINE_BURST,
                 has_shown_ticket: false,
@@ -215,5 +229,26 @@ impl Mailboxes {
         let mut lingering = self.lingering.lock();
         let over = lingering.partition_point(|(until, _)| *until <= now);
         lingering.drain(..over);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn host(number: u8) -> SocketAddr {
+        ([64, 0, number, 1], 1).into()
+    }
+
+    #[test]
+    fn a_tab_is_kept_between_its_requests_unless_it_walks_away_from_one() {
+        let (all, now) = (Mailboxes::default(), Instant::ZERO);
+        let open = |number| all.open(now, host(number), host(9).ip());
+        [1, 2].into_iter().for_each(|it| all.linger(now, open(it)));
+        let wait = Wait { hold: TimeDelta::secs(9), gather: TimeDelta::ZERO };
+        drop(open(2).on_post(now, wait, &[]));
+        assert_eq!([1, 2].map(|it| all.get(host(it)).is_some()), [true, false]);
+        all.sweep(now + Mailbox::LINGER);
+        assert!(all.table.0.iter().all(|stripe| stripe.lock().is_empty()));
     }
 }
