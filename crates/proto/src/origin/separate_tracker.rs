@@ -522,7 +522,7 @@ impl Role for SeparateTracker {
         if now - self.next_tick > TICK {
             self.tick(now, net);
         }
-        if self.frontend.refuse_version(now, from, payload, net) {
+        if self.frontend.take_unparsed(now, from, payload, net) {
             return;
         }
         match inbound::tracker_message(payload, from, net) {

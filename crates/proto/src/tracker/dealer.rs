@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use super::peer_table::Entry;
 use crate::webrtc::{drop_foreign_candidates, drop_local_candidates, is_tab};
-use crate::wire::{Card, Deck, Description, Introduction, StandingCard};
+use crate::wire::{Card, Deck, Description, Introduction, PackedCard, PackedDeck, StandingCard};
 use crate::{Instant, TimeDelta};
 
 /// A deck and its request come together, so few others' decks can come between them.
@@ -18,15 +18,18 @@ const SHOWN_TIME: TimeDelta = TimeDelta::secs(1);
 /// Beyond so many tabs and native viewers on offer, the rest are called by signals.
 const MAX_HANDS: usize = 1 << 13;
 const MAX_STANDING: usize = 1 << 17;
+/// A hand takes no more decks once it has this much, which is more than the most cards of any browser's.
+const MAX_HAND_BYTES: usize = 6_000;
 /// A card outlasts its announcement by this much, as the offer does.
 const GRACE: TimeDelta = TimeDelta::millis(500);
 /// An introduction has arrived, or been lost, within one to two of these.
 const DELIVERY_TIME: TimeDelta = TimeDelta::secs(2);
 
-/// One tab's cards for one purpose, lowest number first.
+/// One tab's cards for one purpose.
 #[derive(Default)]
 pub(super) struct Hand {
-    cards: VecDeque<Card>,
+    /// The messages that they came in, lowest numbers first.
+    decks: Vec<Box<[u8]>>,
     /// The tab shows a card again until it hears that it has been dealt.
     last_dealt: Option<u16>,
     /// See [`Deck::linked`].
@@ -34,24 +37,49 @@ pub(super) struct Hand {
 }
 
 impl Hand {
-    fn take_in(&mut self, deck: Deck) {
+    fn take_in(&mut self, deck: PackedDeck, payload: &[u8]) {
         if !deck.is_continued {
-            (self.cards, self.linked) = (VecDeque::new(), deck.linked);
+            self.decks.clear();
+            self.linked =
+                (!deck.is_for_children).then(|| deck.linked()).flatten().unwrap_or_default();
         }
-        let room = Deck::MAX_CARDS - self.cards.len();
-        self.cards.extend(deck.cards.into_iter().take(room));
+        let held: usize = self.decks.iter().map(|it| it.len()).sum();
+        self.decks.extend((held < MAX_HAND_BYTES).then(|| payload.into()));
+    }
+
+    /// The lowest that has not been dealt. Decks that are used up are dropped.
+    fn next_card(&mut self) -> Option<(PackedDeck<'_>, PackedCard<'_>)> {
+        fn next_in(payload: &[u8], dealt: Option<u16>) -> Option<(PackedDeck<'_>, PackedCard<'_>)> {
+            PackedDeck::parse(payload).and_then(|deck| Some((deck, deck.card_after(dealt)?)))
+        }
+        while self.decks.len() > 1 && next_in(&self.decks[0], self.last_dealt).is_none() {
+            self.decks.remove(0);
+        }
+        next_in(self.decks.first()?, self.last_dealt)
     }
 
     fn has_card(&mut self) -> bool {
-        let dealt = self.cards.iter().take_while(|it| Some(it.number) <= self.last_dealt).count();
-        self.cards.drain(..dealt);
-        !self.cards.is_empty()
+        self.next_card().is_some()
     }
 
-    fn deal(&mut self) -> Option<Card> {
-        self.has_card()
-            .then(|| self.cards.pop_front())?
-            .inspect(|it| self.last_dealt = Some(it.number))
+    /// A malformed card loses its tab the rest.
+    fn peek(&mut self) -> Option<Card> {
+        let card = self.next_card().and_then(|(deck, card)| deck.unpack(&card));
+        if card.is_none() {
+            self.decks.clear();
+        }
+        card
+    }
+
+    /// A card of the `parent`'s. One that is not where it says may still be called by signals, which a tab rations.
+    fn deal_to_child(&mut self, parent: SocketAddr) -> Option<Card> {
+        let mut card = self.peek()?;
+        if drop_foreign_candidates(&mut card.description, parent) {
+            self.decks.clear();
+            return None;
+        }
+        self.last_dealt = Some(card.number);
+        Some(card)
     }
 }
 
@@ -90,19 +118,16 @@ pub(super) struct Dealer {
 }
 
 impl Dealer {
-    pub fn on_deck(&mut self, now: Instant, tab: SocketAddr, mut deck: Deck) {
-        let changes_ports = (!deck.cards.is_empty()).then_some(deck.changes_ports);
-        // A parent that is not where its card says may still be called by signals, which a tab rations.
+    /// The `deck` is in this `payload`.
+    pub fn on_deck(&mut self, now: Instant, tab: SocketAddr, deck: PackedDeck, payload: &[u8]) {
+        let changes_ports = (!deck.is_empty()).then_some(deck.changes_ports);
         let is_for_children = deck.is_for_children;
-        deck.cards.retain_mut(|it| {
-            !drop_foreign_candidates(&mut it.description, tab) || !is_for_children
-        });
         let is_same = |it: &Shown| (it.tab, it.is_for_children) == (tab, is_for_children);
         let earlier = self.shown.iter().rposition(is_same).and_then(|it| self.shown.remove(it));
         let mut hand = earlier.map(|it| it.hand).unwrap_or_default();
         match self.hands.get_mut(&tab).filter(|_| is_for_children) {
-            Some(on_offer) => on_offer.cards.take_in(deck),
-            None => hand.take_in(deck),
+            Some(on_offer) => on_offer.cards.take_in(deck, payload),
+            None => hand.take_in(deck, payload),
         }
         self.shown.drain(..self.shown.len().saturating_sub(MAX_SHOWN - 1));
         self.shown.push_back(Shown { tab, is_for_children, changes_ports, time: now, hand });
@@ -175,9 +200,9 @@ impl Dealer {
 
     fn pair(&mut self, (child, hand): (SocketAddr, &mut Hand), parent: &Entry) -> Option<Deal> {
         let address = parent.contact.address;
-        let number = hand.has_card().then(|| hand.cards[0].number)?;
+        let Card { number, description: mut childs } = hand.peek()?;
         let (parents, proof) = if is_tab(address) {
-            (self.hands.get_mut(&address)?.cards.deal()?, 0)
+            (self.hands.get_mut(&address)?.cards.deal_to_child(address)?, 0)
         } else {
             let standing = self.standing.get(&address)?.cards;
             let mut description = standing.for_tab(child, number);
@@ -185,13 +210,15 @@ impl Dealer {
             description.candidates.splice(..0, others.map(Into::into));
             (Card { number, description }, standing.proof(child, number))
         };
+        hand.last_dealt = Some(number);
+        drop_foreign_candidates(&mut childs, child);
         let introduction = |is_parent, card, mut theirs: Description, proof| {
             let (peer, receiver) = if is_parent { (address, child) } else { (child, address) };
             drop_local_candidates(&mut theirs, peer, receiver);
             Box::new(Introduction { is_parent, card, peer, theirs, proof })
         };
         Some(Deal::Pair {
-            to_parent: introduction(false, parents.number, hand.deal()?.description, proof),
+            to_parent: introduction(false, parents.number, childs, proof),
             to_child: introduction(true, number, parents.description, 0),
         })
     }

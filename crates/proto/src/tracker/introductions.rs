@@ -52,11 +52,11 @@ impl Tracker {
                             own_bytes += self.send_unconnected(address, &to_parent, net);
                         }
                     }
-                    // Signals would cost the tracker more than all the rest of the join.
-                    if is_rush && self.dealer.is_out_of_cards(address) {
-                        self.handlers[rendition].table.stop_offering(address);
-                    }
                 }
+            }
+            // Signals would cost the tracker more than all the rest of the join.
+            if is_rush && self.dealer.is_out_of_cards(address) {
+                self.handlers[rendition].table.stop_offering(address);
             }
         }
         hand.into_iter().for_each(|it| self.dealer.put_away(child, it));

@@ -13,8 +13,8 @@ use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{
-    AdmissionDecision, CredentialProof, Headcount, PeerResponse, ProvenAddress, RequestHeader,
-    ScreenReport, TrackerMessage, Versions,
+    AdmissionDecision, CredentialProof, Headcount, PackedDeck, PeerResponse, ProvenAddress,
+    RequestHeader, ScreenReport, TrackerMessage, Versions,
 };
 use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, TimeDelta, inbound};
 
@@ -22,9 +22,23 @@ use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, TimeDelta, inbound
 const GONE_RETRY: TimeDelta = TimeDelta::secs(2);
 
 impl Tracker {
+    /// Deals with a `payload` that is not to be parsed, and says if it is one: a deck, or a request
+    /// in another version.
+    pub(crate) fn take_unparsed(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) -> bool {
+        let deck = PackedDeck::parse(payload).filter(|_| is_tab(from));
+        deck.map(|it| self.dealer.on_deck(now, from, it, payload)).is_some()
+            || self.refuse_version(now, from, payload, net)
+    }
+
     /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
     /// a reply that is no longer than the shortest request.
-    pub(crate) fn refuse_version(
+    fn refuse_version(
         &mut self,
         now: Instant,
         from: SocketAddr,
@@ -59,9 +73,6 @@ impl Tracker {
             TrackerMessage::WithCredential(shown, inner) => (Some(shown), *inner),
             TrackerMessage::TicketUses(nonce, sealed) => {
                 return self.authorizer.on_ticket_uses(now, from, (nonce, &sealed.0), net);
-            }
-            TrackerMessage::Deck(deck) if is_tab(from) => {
-                return self.dealer.on_deck(now, from, *deck);
             }
             bare => (None, bare),
         };
@@ -370,7 +381,7 @@ impl Role for Tracker {
         payload: &[u8],
         net: &mut impl Net,
     ) {
-        if !self.refuse_version(now, from, payload, net)
+        if !self.take_unparsed(now, from, payload, net)
             && let Some(message) = inbound::tracker_message(payload, from, net)
         {
             self.handle(now, from, (message, payload), net);

@@ -45,7 +45,7 @@ impl Door {
             let preparer = self.0.preparer.lock().clone();
             preparer.is_some_and(|prepare| datagrams.iter().any(|it| prepare(it)))
         });
-        let (now, rtt) = (clock::now(), connection.min_rtt());
+        let (now, rtt) = (clock::now(), *tab.rtt.get_or_init(|| connection.min_rtt()));
         let has_signals = datagrams.iter().any(|it| is_signal(it));
         let sender =
             if has_signals { Sender::Joining } else { tab.as_sender(now, datagrams.len()) };

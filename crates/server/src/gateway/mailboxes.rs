@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Poll, Waker, ready};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +29,8 @@ pub(super) struct Tab {
     pub address: SocketAddr,
     pub caller: IpAddr,
     pub quota: Mutex<SignalQuota>,
+    /// TCP's round trip, once the kernel has been asked.
+    pub rtt: OnceLock<Option<TimeDelta>>,
     state: Mutex<State>,
     table: Arc<Stripes>,
 }
@@ -210,7 +212,7 @@ impl Mailboxes {
                 has_shown_ticket: false,
             });
             let (quota, table) = (Mutex::default(), self.table.clone());
-            let tab = Arc::new(Tab { address, caller, quota, state, table });
+            let tab = Arc::new(Tab { address, caller, quota, rtt: OnceLock::new(), state, table });
             *entry = Arc::downgrade(&tab);
             tab
         })

@@ -4,6 +4,7 @@
 use std::net::SocketAddr;
 
 use super::description::{Candidate, Description};
+use super::tracker::TrackerMessage;
 use crate::format::{Field, MAX_MESSAGE, Message, Reader, wire_struct};
 
 /// A deck's kind, flags, fingerprint and two counts.
@@ -83,14 +84,110 @@ fn write_card<'m>(to: &'m mut Message, card: &Card, before: Option<&Card>) -> &'
     to
 }
 
-fn read_card(from: &mut Reader, fingerprint: [u8; 32], before: Option<&Card>) -> Option<Card> {
-    let (number, ufrag, password) = (from.u16()?, from.field()?, from.field()?);
-    let mut candidates: Vec<Candidate> = from.field()?;
-    for (place, it) in candidates.iter_mut().enumerate().filter(|(_, it)| it.host.is_empty()) {
-        it.host.clone_from(host_at(before, place)?);
+/// A [`Deck`] as it came. A tracker deals few of the cards that it is shown, and unpacks no others.
+#[derive(Clone, Copy)]
+pub struct PackedDeck<'a> {
+    /// See [`Deck::is_for_children`].
+    pub is_for_children: bool,
+    /// See [`Deck::changes_ports`].
+    pub changes_ports: bool,
+    /// See [`Deck::is_continued`].
+    pub is_continued: bool,
+    fingerprint: [u8; 32],
+    count: usize,
+    /// The cards, and all that follows them.
+    rest: &'a [u8],
+}
+
+/// A [`Card`] whose text has yet to be checked.
+#[derive(Clone, Copy, Default)]
+pub struct PackedCard<'a> {
+    /// See [`Card::number`].
+    pub number: u16,
+    ufrag: &'a [u8],
+    password: &'a [u8],
+    count: usize,
+    candidates: [(&'a [u8], u16); Description::MAX_CANDIDATES],
+}
+
+impl<'a> PackedCard<'a> {
+    /// Reads the card that follows this one, in its place.
+    fn advance(&mut self, from: &mut Reader<'a>) -> Option<()> {
+        let text = |from: &mut Reader<'a>| from.u8().and_then(|len| from.bytes(len.into()));
+        (self.number, self.ufrag, self.password) = (from.u16()?, text(from)?, text(from)?);
+        let before = std::mem::replace(&mut self.count, from.u8()?.into());
+        for (place, (host, port)) in self.candidates.get_mut(..self.count)?.iter_mut().enumerate() {
+            *host =
+                text(from).map(|it| if it.is_empty() && place < before { *host } else { it })?;
+            *port = from.u16()?;
+        }
+        Some(())
     }
-    let description = Description { ufrag, password, fingerprint, candidates };
-    description.is_valid().then_some(Card { number, description })
+}
+
+impl<'a> PackedDeck<'a> {
+    /// `None` unless `payload` is a tracker message that begins as a deck does.
+    pub fn parse(payload: &'a [u8]) -> Option<Self> {
+        TrackerMessage::is_deck(payload)
+            .then(|| Self::read_head(&mut Reader::new(&payload[1..])))?
+    }
+
+    fn read_head(from: &mut Reader<'a>) -> Option<Self> {
+        Some(Self {
+            is_for_children: from.field()?,
+            changes_ports: from.field()?,
+            is_continued: from.field()?,
+            fingerprint: from.array()?,
+            count: from.u8().map(usize::from).filter(|&it| it <= Deck::MAX_CARDS)?,
+            rest: from.rest(),
+        })
+    }
+
+    /// Whether it has no cards.
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// The first card whose number is higher than `dealt`.
+    pub fn card_after(&self, dealt: Option<u16>) -> Option<PackedCard<'a>> {
+        let (mut card, from) = (PackedCard::default(), &mut Reader::new(self.rest));
+        for _ in 0..self.count {
+            card.advance(from)?;
+            if Some(card.number) > dealt {
+                return Some(card);
+            }
+        }
+        None
+    }
+
+    /// One of its cards, unless that is malformed.
+    pub fn unpack(&self, card: &PackedCard) -> Option<Card> {
+        let text = |bytes| str::from_utf8(bytes).ok().map(String::from);
+        let mut candidates = Vec::with_capacity(card.count);
+        for &(host, port) in &card.candidates[..card.count] {
+            candidates.push(Candidate { host: text(host)?, port });
+        }
+        let (ufrag, password) = (text(card.ufrag)?, text(card.password)?);
+        let description =
+            Description { ufrag, password, fingerprint: self.fingerprint, candidates };
+        description.is_valid().then_some(Card { number: card.number, description })
+    }
+
+    /// Shows each card to `visit`, and returns [`Deck::linked`] and whatever follows it.
+    fn read_rest(
+        &self,
+        mut visit: impl FnMut(&PackedCard) -> Option<()>,
+    ) -> Option<(Vec<u16>, Reader<'a>)> {
+        let (mut card, mut from) = (PackedCard::default(), Reader::new(self.rest));
+        (0..self.count).try_for_each(|_| card.advance(&mut from).and_then(|()| visit(&card)))?;
+        let linked = from.field().filter(|it: &Vec<u16>| it.len() <= Deck::MAX_LINKED)?;
+        Some((linked, from))
+    }
+
+    /// See [`Deck::linked`].
+    pub fn linked(&self) -> Option<Vec<u16>> {
+        self.read_rest(|_| Some(())).map(|(linked, _)| linked)
+    }
 }
 
 /// Three bits: for children, changes ports, continued. Then the fingerprint (32), and a count (1) of
@@ -98,15 +195,10 @@ fn read_card(from: &mut Reader, fingerprint: [u8; 32], before: Option<&Card>) ->
 /// the host at that place in the card before. Last comes a list of up to 96 tags (2).
 impl Field<'_> for Deck {
     fn read(from: &mut Reader) -> Option<Self> {
-        let [is_for_children, changes_ports, is_continued] =
-            [from.field()?, from.field()?, from.field()?];
-        let fingerprint = from.array()?;
-        let count = from.u8().map(usize::from).filter(|&it| it <= Self::MAX_CARDS)?;
-        let mut cards = Vec::with_capacity(count);
-        while cards.len() < count {
-            cards.push(read_card(from, fingerprint, cards.last())?);
-        }
-        let linked = from.field().filter(|it: &Vec<u16>| it.len() <= Self::MAX_LINKED)?;
+        let (packed, mut cards) = (PackedDeck::read_head(from)?, Vec::new());
+        let linked;
+        (linked, *from) = packed.read_rest(|it| packed.unpack(it).map(|card| cards.push(card)))?;
+        let PackedDeck { is_for_children, changes_ports, is_continued, .. } = packed;
         Some(Self { is_for_children, changes_ports, is_continued, cards, linked })
     }
 
@@ -197,7 +289,6 @@ impl StandingCard {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::messages::TrackerMessage;
 
     #[test]
     fn the_longest_deck_splits_into_messages_that_hold_all_its_cards() {

@@ -256,15 +256,15 @@ impl Frontend {
         self.edge.set_softens(when_full == WhenFull::Soften);
     }
 
-    /// See [`Tracker::refuse_version`].
-    pub fn refuse_version(
+    /// See [`Tracker::take_unparsed`].
+    pub fn take_unparsed(
         &mut self,
         now: Instant,
         from: SocketAddr,
         payload: &[u8],
         net: &mut impl Net,
     ) -> bool {
-        self.tracker.refuse_version(now, from, payload, net)
+        self.tracker.take_unparsed(now, from, payload, net)
     }
 
     /// Returns whether it will be answered, by way of [`Self::poll_time_batch`].
