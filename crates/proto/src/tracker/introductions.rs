@@ -8,13 +8,44 @@ use super::peer_table::Entry;
 use super::reachability::Route;
 use super::request::Request;
 use crate::webrtc::is_tab;
-use crate::wire::{Nat, PeerResponse, TrackerMessage};
-use crate::{LinkProfile, Net, UDP_OVERHEAD};
+use crate::wire::{AdmissionDecision, Nat, PeerResponse, TrackerMessage};
+use crate::{LinkProfile, Net, TimeDelta, UDP_OVERHEAD};
 
 /// A native parent's NAT stays shut if its introduction is lost, and nobody asks for another.
 const COPIES_BY_UDP: usize = 2;
 
+/// A tab that goes on announcing has other requests to make, which wait while its reply is held.
+const LONGEST_BRIEF_OFFER: TimeDelta = TimeDelta::millis(300);
+
 impl Tracker {
+    /// Keeps the cards of a caller whose announcement has this `answer`, for as long as it is on offer.
+    ///
+    /// A tab that listens makes a request for every child or two. So in a crowd's rush even those
+    /// that go on announcing are named only while their replies are held.
+    pub(super) fn take_cards(
+        &mut self,
+        request: &Request,
+        answer: &PeerResponse,
+        net: &mut impl Net,
+    ) {
+        let Request { now, from, ref header, .. } = *request;
+        let handler = &mut self.handlers[usize::from(header.rendition)];
+        let table = if request.is_relay() { &handler.relays.table } else { &handler.table };
+        if (header.card.is_none() && !is_tab(from)) || !table.is_on_offer(from) {
+            return;
+        }
+        self.dealer.on_offer(now, (from, header.card), answer.retry_after);
+        let goes_on = answer.decision == AdmissionDecision::AnnounceAck && !header.fed_by_origin;
+        if let Some(time) = handler.offer_time_in_crowd()
+            && goes_on
+            && self.dealer.has_deck(from)
+        {
+            let time = time.min(LONGEST_BRIEF_OFFER);
+            handler.table.end_offer_at(from, now + time);
+            self.send_to_tab(from, &TrackerMessage::BriefOffer(time), net);
+        }
+    }
+
     /// Sends whatever must go before the `answer` that names these `parents`.
     pub(super) fn introduce(
         &mut self,

@@ -315,13 +315,8 @@ impl Tracker {
             TrackerMessage::Announce(_, announcement) => {
                 let handler = &mut self.handlers[usize::from(rendition)];
                 let answer = handler.on_announce(request, announcement, &mut self.panel);
-                let table = if request.is_relay() { &handler.relays.table } else { &handler.table };
-                let has_cards = request.header.card.is_some() || is_tab(request.from);
-                if has_cards && table.is_on_offer(request.from) {
-                    let viewer = (request.from, request.header.card);
-                    self.dealer.on_offer(now, viewer, answer.retry_after);
-                }
                 let answer = handler.space_out(request, answer);
+                self.take_cards(request, &answer, net);
                 let headcount = self.exchange_headcount(request, announcement.headcount);
                 return Some(PeerResponse { headcount, ..answer });
             }

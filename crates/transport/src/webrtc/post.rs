@@ -14,7 +14,7 @@ use crate::{Instant, TimeDelta};
 const PATIENCE: TimeDelta = TimeDelta::millis(500);
 /// A request that the tracker has not come to in this time is answered with whatever there is.
 const LONGEST_QUEUE: TimeDelta = TimeDelta::secs(3);
-/// A tab that is named at the very end of its last offer is told of that this much later at most.
+/// A tab that is named at the very end of its offer is told of that this much later at most.
 const LAST_SLACK: TimeDelta = TimeDelta::millis(10);
 /// More that wait for one tab are dropped, as a full socket would.
 const MAX_WAITING: usize = 64;
@@ -101,8 +101,9 @@ pub struct Mailbox {
     awaits_time: bool,
     /// When it is answered even with nothing.
     hold_ends: Instant,
-    /// Until when the tab is still named, once it has been told to stop announcing.
-    last_offer_ends: Option<Instant>,
+    /// Until when the tab is named, if it will not listen after this reply.
+    offer_ends: Option<Instant>,
+    is_last: bool,
     next_request: Instant,
 }
 
@@ -117,7 +118,8 @@ impl Default for Mailbox {
             posted: Instant::LONG_AGO,
             awaits_time: false,
             hold_ends: Instant::LONG_AGO,
-            last_offer_ends: None,
+            offer_ends: None,
+            is_last: false,
             next_request: Instant::LONG_AGO,
         }
     }
@@ -161,8 +163,10 @@ impl Mailbox {
             TrackerMessage::PunchRequest { .. } => Self::OFFER_PATIENCE,
             _ => message.next_request_after().unwrap_or_default(),
         };
-        if message.is_last_reply() {
-            self.last_offer_ends = Some(now + wait + LAST_SLACK);
+        if let TrackerMessage::BriefOffer(time) = message {
+            self.offer_ends = Some(now + time + LAST_SLACK);
+        } else if message.is_last_reply() {
+            (self.offer_ends, self.is_last) = (Some(now + wait + LAST_SLACK), true);
         } else if wait + Self::LINGER < SOCKET_IDLE_TIMEOUT {
             self.next_request = self.next_request.max(now + wait);
         }
@@ -170,7 +174,7 @@ impl Mailbox {
 
     /// When the POST is to be answered, unless a call changes that.
     pub fn due(&self) -> Instant {
-        match self.last_offer_ends {
+        match self.offer_ends {
             _ if self.unhandled > 0 => self.posted + LONGEST_QUEUE,
             Some(ends) => ends,
             None if self.waiting.is_empty() => self.hold_ends,
@@ -183,7 +187,8 @@ impl Mailbox {
     /// Answers it.
     pub fn take(&mut self, now: Instant) -> Reply {
         let expected = self.next_request.max(now) - now;
-        let is_over = self.last_offer_ends.take().is_some() && expected == TimeDelta::ZERO;
+        self.offer_ends = None;
+        let is_over = std::mem::take(&mut self.is_last) && expected == TimeDelta::ZERO;
         let keep = (!is_over).then(|| expected + Self::LINGER);
         Reply { datagrams: std::mem::take(&mut self.waiting), keep }
     }

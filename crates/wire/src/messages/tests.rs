@@ -272,6 +272,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
     let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
     prop_oneof![
         deck(),
+        any::<u16>().prop_map(|ms| TrackerMessage::BriefOffer(TimeDelta::millis(ms.into()))),
         introduction(),
         any::<(u64, u64)>().prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest {
             nonce,

@@ -68,7 +68,7 @@ impl Rig {
         net.destinations.into_iter().zip(net.payloads).collect()
     }
 
-    fn announce(&mut self, from: SocketAddr, header: RequestHeader, deck: Option<Deck>) {
+    fn announce(&mut self, from: SocketAddr, header: RequestHeader, deck: Option<Deck>) -> Sent {
         let cookie = self.tracker.check_cookie(self.now, from, 0).unwrap_err();
         let offer =
             Announcement { key: PeerKey([1; 32]), room: 99, defaulter: None, headcount: None };
@@ -76,7 +76,7 @@ impl Rig {
             from,
             deck,
             Some(TrackerMessage::Announce(RequestHeader { cookie, ..header }, offer)),
-        );
+        )
     }
 
     fn ask(&mut self, from: SocketAddr, deck: Option<Deck>) -> Sent {
@@ -153,7 +153,7 @@ fn nothing_is_kept_of_a_deck_whose_request_is_refused_or_never_comes() {
     for paid in [true, false] {
         let mut rig = Rig::new(paid);
         match paid {
-            true => rig.announce(tab(1), header(1), Some(deck(true, 0..4, &[]))),
+            true => _ = rig.announce(tab(1), header(1), Some(deck(true, 0..4, &[]))),
             false => assert_eq!(rig.show(tab(1), Some(deck(true, 0..4, &[])), None), []),
         }
         assert!(!rig.tracker.dealer.has_deck(tab(1)));
@@ -217,13 +217,36 @@ fn the_dashboards_sample_remembers_whose_nat_changes_ports() {
     assert_eq!(said, [None, Some(false), Some(true)]);
 }
 
-#[test]
-fn in_a_rush_a_parent_whose_cards_have_run_out_is_named_no_more() {
+fn rush() -> Rig {
     let mut rig = Rig::new(false);
     for _ in 0..20 {
         (0..100).for_each(|_| rig.tracker.handlers[0].rush.on_admitted());
         rig.tracker.handlers[0].rush.tick(&Params::DEFAULT.discovery);
     }
+    rig
+}
+
+#[test]
+fn in_a_crowds_rush_a_member_of_the_panel_is_named_only_while_its_reply_is_held() {
+    let mut rig = rush();
+    let mut is_brief = |number: u16| {
+        let sent = rig.announce(tab(number), header(number.into()), Some(deck(true, 0..32, &[])));
+        sent.iter().any(|it| matches!(it.1, TrackerMessage::BriefOffer(_)))
+    };
+    assert!(
+        !(1..1_000).any(&mut is_brief) && (1_000..1_100).filter(|&it| is_brief(it)).count() > 0
+    );
+    (1..1_100).for_each(|it| _ = is_brief(it));
+    let mut named_at = |ms| {
+        rig.now = at(ms);
+        named(&rig.ask(tab(ms as u16), Some(deck(false, 0..12, &[]))))
+    };
+    assert!(named_at(1_100) > 0 && named_at(1_400) == 0);
+}
+
+#[test]
+fn in_a_rush_a_parent_whose_cards_have_run_out_is_named_no_more() {
+    let mut rig = rush();
     rig.announce(tab(1), header(1), Some(deck(true, 0..2, &[])));
     let counts = [2, 3, 4].map(|it| named(&rig.ask(tab(it), Some(deck(false, 0..12, &[])))));
     assert_eq!(counts, [1, 1, 0]);
