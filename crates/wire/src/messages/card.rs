@@ -4,9 +4,10 @@
 use std::net::SocketAddr;
 
 use super::description::{Candidate, Description};
-use super::tracker::TrackerMessage;
 use crate::format::{Field, MAX_MESSAGE, Message, Reader, wire_struct};
 
+/// The kind of the tracker message.
+pub(super) const DECK: u8 = 45;
 /// A deck's kind, flags, fingerprint and two counts.
 const DECK_HEAD_LEN: usize = 36;
 
@@ -128,8 +129,7 @@ impl<'a> PackedCard<'a> {
 impl<'a> PackedDeck<'a> {
     /// `None` unless `payload` is a tracker message that begins as a deck does.
     pub fn parse(payload: &'a [u8]) -> Option<Self> {
-        TrackerMessage::is_deck(payload)
-            .then(|| Self::read_head(&mut Reader::new(&payload[1..])))?
+        Self::read_head(&mut Reader::new(payload.strip_prefix(&[DECK])?))
     }
 
     fn read_head(from: &mut Reader<'a>) -> Option<Self> {
@@ -289,6 +289,7 @@ impl StandingCard {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::messages::TrackerMessage;
 
     #[test]
     fn the_longest_deck_splits_into_messages_that_hold_all_its_cards() {
