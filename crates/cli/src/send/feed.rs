@@ -111,13 +111,15 @@ impl Feed {
                 && self.starts.back().is_none_or(|it| it.came < piece.came)
             {
                 // The first takes the sound that leads it, too.
-                let entry = if self.starts.is_empty() { &self.reads[0] } else { &self.reads[nth] };
-                self.starts.push_back(Start { entry: entry.entry.clone(), came: piece.came, time });
+                let is_first = self.starts.is_empty() && self.oldest() == 0;
+                let entry = self.reads[if is_first { 0 } else { nth }].entry.clone();
+                self.starts.push_back(Start { entry, came: piece.came, time });
             }
             self.latest = Some((last, piece.came));
         }
         let is_old = |it: &Read| came - it.came > KEPT || self.len - it.offset > MAX_BYTES;
-        self.reads.drain(..self.reads.partition_point(is_old));
+        // The entry of a keyframe that follows a long pause is in the last read before that.
+        self.reads.drain(..self.reads.partition_point(is_old).saturating_sub(1));
         let oldest = self.oldest();
         self.starts.drain(..self.starts.partition_point(|it| it.entry.offset < oldest));
         Ok(())
