@@ -53,11 +53,10 @@ test-all:
 	@for check in $(ALL_CHECKS); do $(MAKE) $$check || failed="$$failed, $$check"; done; \
 	test -z "$$failed" || { echo "These failed$$(echo "$$failed" | sed s/,/:/)"; exit 1; }
 
-# The tests that take minutes each. The last sometimes shows a known issue.
+# The core's tests that take minutes each.
 slow-test:
 	@scripts/setup.sh
 	$(CARGO) test --locked --no-fail-fast --package swarmcast-proto --lib --test hostile -- --ignored
-	$(CARGO) test --workspace --locked --test processes -- --ignored lines::a_viewer_whose_line_is_too_slow
 
 # Together these are `cargo test` and the Kotlin tests. Simulations run on virtual time, so they
 # take only the processor time that live video leaves.

@@ -105,7 +105,6 @@ fn tcp_keeps_half_its_rate_and_the_viewer_its_picture_behind_a_shallow_queue() {
 }
 
 #[test]
-#[ignore = "it is sometimes never let in: see audit/known-issues/4902, and `make slow-test`"]
 fn a_viewer_whose_line_is_too_slow_says_so_leaves_it_free_and_comes_back_when_it_is_not() {
     Internet::run(2, |internet| {
         let (swarm, home) = (Swarm::start(internet), internet.home("1mbit", "masquerade"));

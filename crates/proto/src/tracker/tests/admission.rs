@@ -208,6 +208,24 @@ fn a_new_swarm_of_ordinary_uplinks_has_room_at_once_but_a_few_boasts_make_none()
 }
 
 #[test]
+fn a_swarm_that_could_lose_its_strongest_uplink_takes_a_weak_viewer_who_has_waited() {
+    // Four who upload nothing watch beside two who do.
+    let swarm = |capacity: u32| {
+        let mut swarm = Swarm::empty();
+        swarm.own = OwnUpload { capacity: 81, room: 30, ..OwnUpload::default() };
+        for (host, capacity) in (0..).zip([capacity, capacity, 0, 0, 0, 0]) {
+            let (squares, room) = (capacity * capacity, capacity / 4);
+            let claims = Claims { viewers: 1, capacity, squares, room, ..Claims::default() };
+            swarm.totals.add(prefix(host), claims);
+        }
+        swarm.wait(TICK);
+        swarm
+    };
+    assert!(swarm(120).admits(header(14, 10)));
+    assert!(!swarm(120).admits(header(14, 9)) && !swarm(90).admits(header(14, 600)));
+}
+
+#[test]
 fn invented_viewers_who_starve_turn_nobody_away_and_get_nobody_shed() {
     let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
     swarm.wait(TimeDelta::secs(20));
