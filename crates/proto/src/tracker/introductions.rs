@@ -17,6 +17,10 @@ const COPIES_BY_UDP: usize = 2;
 /// A tab that goes on announcing has other requests to make, which wait while its reply is held.
 const LONGEST_BRIEF_OFFER: TimeDelta = TimeDelta::millis(300);
 
+/// A viewer with a public address takes itself for open, though a firewall may be in front of it. That is
+/// rare, so it is told to expect only a caller that has been here for this many seconds. See journal 5300.
+const FIREWALL_DOUBT_S: u16 = 2;
+
 impl Tracker {
     /// Keeps the cards of a caller whose announcement has this `answer`, for as long as it is on offer.
     ///
@@ -57,6 +61,7 @@ impl Tracker {
         let (child, rendition) = (request.from, usize::from(request.header.rendition));
         let mut hand = self.dealer.take_hand(request.now, child);
         let is_rush = hand.is_some() && self.handlers[rendition].rush.is_on();
+        let has_waited = request.header.age_s >= FIREWALL_DOUBT_S;
         // What goes to tabs is paid for by the driver.
         let (mut own_bytes, mut drivers_bytes) = (0, 0);
         for (parent, route) in parents {
@@ -66,7 +71,8 @@ impl Tracker {
                 Deal::Linked => {}
                 Deal::BySignals => {
                     drivers_bytes += LinkProfile::between(&[child, address]).signalling_bytes;
-                    if route.needs_punch || self.dealer.has_deck(address) {
+                    let may_filter = has_waited && !is_tab(child) && !is_tab(address);
+                    if route.needs_punch || may_filter || self.dealer.has_deck(address) {
                         let (token, viewers) = (parent.token, vec![route.child]);
                         let punch = TrackerMessage::PunchRequest { token, viewers };
                         own_bytes += self.send_unconnected(address, &punch, net);

@@ -5,6 +5,7 @@ mod load;
 mod millions;
 mod origin_slots;
 mod peer_table;
+mod punches;
 mod separate;
 mod survey;
 mod tab;
