@@ -1,6 +1,6 @@
 //! Chosen in journal 93.
 
-use crate::TimeDelta;
+use crate::{Rate, TimeDelta};
 
 params! {
     /// How a tracker saves as its load, the share of its budget that is in use, rises.
@@ -22,5 +22,10 @@ params! {
         greedy_load: f64 = 0.43,
         /// Replies to announcements take this share of the budget, and so do replies to queued viewers.
         routine_share: f64 = 0.08,
+        /// One browser may keep its socket for each so much of what joins can have. It costs about half of
+        /// that, mostly since it then asks the tracker for new parents, and not its neighbours (journal 5301).
+        socket_rate: Rate = Rate::kbps(14),
+        /// So many may at any rate. A school may be the whole audience, and needs parents to be named.
+        fewest_sockets: usize = 64,
     }
 }

@@ -18,6 +18,8 @@ const MAX_RETRY_AFTER: TimeDelta = TimeDelta::secs(60);
 pub(super) struct Load {
     pub params: &'static ShedderParams,
     pub budget: Rate,
+    /// What it and its driver may send between them. At the origin that is what the stream can spare.
+    pub spare: Rate,
     /// The share of the budget that is in use, as far as proven requests account for it.
     pub level: f64,
     /// The share that is in use, whatever the cause.
@@ -40,6 +42,11 @@ impl Load {
         let needed = if self.has_quick_starts { 0 } else { client.fewest_parents };
         let fewest = f64::from(fewest_parents.max(needed));
         (fewest + (PARENTS as f64 - fewest) * ease).round() as usize
+    }
+
+    /// How many members may keep their sockets open, and still leave room for joins.
+    pub fn affordable_sockets(self) -> usize {
+        (self.spare.ratio(self.params.socket_rate) as usize).max(self.params.fewest_sockets)
     }
 
     /// The least time until a viewer may ask for parents again.

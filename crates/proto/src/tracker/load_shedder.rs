@@ -113,6 +113,7 @@ impl LoadShedder {
         Load {
             params: self.params,
             budget: self.budget,
+            spare,
             level,
             used,
             has_quick_starts: self.has_quick_starts,

@@ -79,6 +79,8 @@ struct Member {
 
 pub(super) struct Panel {
     params: &'static DiscoveryParams,
+    /// It takes no more members than this. Those that it has already stay.
+    seats: usize,
     sample: PrefixSample,
     /// By the hash of their prefix.
     members: BTreeMap<u64, Member>,
@@ -92,7 +94,8 @@ pub(super) struct Panel {
 impl Panel {
     pub fn new(params: &'static DiscoveryParams, secret: [u8; 16]) -> Self {
         let (members, donors, followers) = Default::default();
-        Self { params, sample: PrefixSample::new(secret), members, donors, followers, silent: 0 }
+        let (seats, sample) = (params.panel_size, PrefixSample::new(secret));
+        Self { params, seats, sample, members, donors, followers, silent: 0 }
     }
 
     fn key_of(&self, address: SocketAddr) -> u64 {
@@ -105,7 +108,7 @@ impl Panel {
             return;
         }
         let (mut followers, mut totals) = (Vec::new(), FollowerTotals::default());
-        if self.members.len() >= self.params.panel_size {
+        if self.members.len() >= self.seats {
             let Some(worst) = self.members.last_entry().filter(|it| *it.key() > key) else {
                 return;
             };
@@ -146,7 +149,7 @@ impl Panel {
             }
             return true;
         }
-        if tabs <= self.params.panel_size {
+        if tabs <= self.seats {
             return true;
         }
         // One that another member stands for, here or at another tracker, would count twice.
@@ -268,7 +271,9 @@ impl Panel {
         }
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    /// The tracker can afford to hold so many `sockets` open.
+    pub fn tick(&mut self, now: Instant, sockets: usize) {
+        self.seats = sockets.min(self.params.panel_size);
         self.members.retain(|_, member| {
             let has_left = now - member.heard > ABSENCE;
             if has_left {

@@ -399,9 +399,9 @@ impl Role for Tracker {
         self.next_tick = now + TICK;
         self.shedder.tick();
         self.authorizer.tick(now);
-        self.panel.tick(now);
         self.dealer.tick(now);
         let load = self.shedder.load();
+        self.panel.tick(now, load.affordable_sockets());
         for handler in &mut self.handlers {
             handler.tick(now, load);
         }

@@ -8,6 +8,8 @@ pub(super) struct SwarmTotals {
     pub expected: usize,
     /// Those of either kind that call by a socket.
     pub sockets: usize,
+    /// The same, with those beyond their prefix's limit. Behind carriers they are nearly all.
+    pub all_sockets: usize,
     /// The sum of their uplinks, in lanes.
     pub capacity: u64,
 }

@@ -1,3 +1,5 @@
+use std::net::SocketAddr;
+
 use crate::PeerKey;
 use crate::fixtures::*;
 use crate::tracker::load_shedder::Priority;
@@ -78,10 +80,22 @@ fn in_a_small_audience_a_queued_tab_may_open_all_its_channels_while_it_is_measur
 
 /// Has each of `tabs` announce at `second`, as it was last asked to. Returns those that are to go on.
 fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool) -> Vec<u16> {
+    let own_prefix = |number: u16| {
+        let [high, low] = number.to_be_bytes();
+        tab_address(&[0; 16], [11, high, low, 1].into())
+    };
+    announce_from(tracker, (tabs, own_prefix), second, lagging)
+}
+
+fn announce_from(
+    tracker: &mut Tracker,
+    (tabs, address_of): (&[u16], fn(u16) -> SocketAddr),
+    second: i64,
+    lagging: bool,
+) -> Vec<u16> {
     let (now, load) = (at(1_000 * second), tracker.shedder.load());
     let mut goes_on = |&number: &u16| {
-        let [high, low] = number.to_be_bytes();
-        let from = tab_address(&[0; 16], [11, high, low, 1].into());
+        let from = address_of(number);
         let header = RequestHeader { upload_lanes: Some(50), lagging, ..RequestHeader::default() };
         let request =
             Request { now, from, header, priority: Priority::Proven, load, surveyed: None };
@@ -94,7 +108,7 @@ fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool)
     };
     let going_on = tabs.iter().copied().filter(|it| goes_on(it)).collect();
     (0..20).for_each(|tenth| tracker.handlers[0].tick(now + TICK * tenth, load));
-    tracker.panel.tick(now);
+    tracker.panel.tick(now, load.affordable_sockets());
     going_on
 }
 
@@ -111,6 +125,30 @@ fn a_crowd_of_tabs_is_counted_through_a_panel_and_seems_to_fare_and_to_leave_as_
     }
     assert!((5_700..6_300).contains(&tracker.stats().announcements), "{:?}", tracker.stats());
     assert!(tracker.handlers[0].table.prefix_totals().summary().lagging_share > 0.99);
+}
+
+/// How many of these `tabs` go on announcing, behind ten carriers, if joins can have so many kbit/s.
+fn announcing_behind_carriers(tabs: u16, joins_kbps: u64) -> usize {
+    let (mut tracker, mut announcing) = (tracker(), Vec::from_iter(0..tabs));
+    tracker.set_share(Rate::kbps(joins_kbps), Rate::ZERO, false);
+    let carrier = |number: u16| {
+        let secret = u128::from(number).to_le_bytes();
+        tab_address(&secret, [11, 0, (number % 10) as u8, 1].into())
+    };
+    for second in (0..20).step_by(2) {
+        announcing = announce_from(&mut tracker, (&announcing, carrier), second, false);
+    }
+    announcing.len()
+}
+
+#[test]
+fn a_crowd_behind_a_few_carriers_is_counted_through_the_panel_too() {
+    assert_eq!([900, 3_000].map(|tabs| announcing_behind_carriers(tabs, 100_000)), [900, 10]);
+}
+
+#[test]
+fn members_give_up_their_sockets_where_joins_have_little_room() {
+    assert_eq!([60, 300].map(|tabs| announcing_behind_carriers(tabs, 1_000)), [60, 10]);
 }
 
 #[test]
