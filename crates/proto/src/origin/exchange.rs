@@ -71,10 +71,12 @@ pub(super) struct SwarmAudience {
     pub bearable_excess: Option<f64>,
 }
 
-/// What one rendition's swarm asks for. Each rate includes the one before.
+/// What one rendition's swarm asks for. Each of its steps, from `essential` to `comfort`, includes the one before.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct SwarmNeeds {
     pub essential: Rate,
+    /// With less than this its viewers would skip, and not just step down. `None` for the lowest rendition.
+    pub firm: Option<Rate>,
     /// What admission counts on for those who have been let in. With much less, they step down.
     pub counted: Rate,
     pub growth: Rate,

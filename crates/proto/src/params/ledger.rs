@@ -25,6 +25,10 @@ params! {
         most_vital_share: f64 = 0.5,
         /// This share of the cap is never promised to anything but joins, so that a rush can always begin.
         least_join_share: f64 = 0.1,
+        /// With several renditions they may have up to this share, if they need it (journal 5301)...
+        ladder_join_share: f64 = 0.35,
+        /// ...and if that leaves the lowest all that is essential, and each of the others this many copies.
+        firm_copies: f64 = 1.5,
         /// Beyond that, joins weigh this much against all seeding. Each brings an uplink with it.
         join_weight: f64 = 9.0,
         /// A rendition weighs its rate, times its share of the audience plus this.

@@ -100,8 +100,7 @@ impl Demands<'_> {
         use Priority::*;
         let weights = self.swarms.iter().map(|swarm| swarm.weight).sum::<f64>().max(f64::EPSILON);
         self.swarms.iter().flat_map(move |swarm| {
-            let essential = swarm.essential
-                + swarm.vital.min(self.capacity.scaled(self.params.most_vital_share));
+            let essential = self.with_vital(swarm);
             let counted = counted(swarm).max(essential);
             let steps: [_; STEPS] = [
                 (Essential, essential),
@@ -112,6 +111,22 @@ impl Demands<'_> {
             let weight = (swarm.weight / weights).max(f64::EPSILON);
             steps.map(|(priority, wanted)| Demand { priority, wanted, weight })
         })
+    }
+
+    fn with_vital(&self, swarm: &SwarmNeeds) -> Rate {
+        swarm.essential + swarm.vital.min(self.capacity.scaled(self.params.most_vital_share))
+    }
+
+    /// What joins are sure of. A step down is a join too, so a rendition that has a lower one must leave room
+    /// for those, however few live on the origin's lanes there, or however short it is. See journal 5301.
+    fn sure_joins(&self) -> Rate {
+        let least = self.capacity.scaled(self.params.least_join_share);
+        if self.swarms.iter().all(|it| it.firm.is_none()) {
+            return least;
+        }
+        let firm: Rate = self.swarms.iter().map(|it| it.firm.unwrap_or(self.with_vital(it))).sum();
+        let left = self.capacity.less(self.promised + self.least_copy() + firm);
+        left.min(self.capacity.scaled(self.params.ladder_join_share)).max(least)
     }
 
     fn essential(&self) -> Rate {
@@ -133,7 +148,7 @@ impl Demands<'_> {
     /// What each would get, if joins and new leases asked for this much.
     fn serve(&self, joins: Rate, leases: Rate) -> Ledger {
         use Priority::*;
-        let least_joins = joins.min(self.capacity.scaled(self.params.least_join_share));
+        let least_joins = joins.min(self.sure_joins());
         let least_copy = self.least_copy();
         let mut demands = vec![
             Demand::new(Promised, self.promised),
@@ -171,6 +186,7 @@ mod tests {
         let mbps = |rate: u64| Rate::kbps(1_000 * rate);
         let swarm = SwarmNeeds {
             essential: mbps(essential),
+            firm: None,
             counted: Rate::ZERO,
             growth: mbps(growth),
             comfort: mbps(comfort),
@@ -207,6 +223,7 @@ mod tests {
         let shares = |counted| {
             let swarm = |counted, weight| SwarmNeeds {
                 essential: Rate::kbps(10),
+                firm: None,
                 counted: Rate::kbps(counted),
                 growth: Rate::kbps(500),
                 comfort: Rate::kbps(500),
@@ -230,8 +247,8 @@ mod tests {
             let [sources, essential, growth, live, in_use] =
                 [sources, essential, growth, 10, 50].map(Rate::kbps);
             let (counted, vital) = (Rate::ZERO, growth.less(essential));
-            let swarms =
-                &[SwarmNeeds { essential, counted, growth, comfort: growth, vital, weight: 1.0 }];
+            let (firm, comfort, weight) = (None, growth, 1.0);
+            let swarms = &[SwarmNeeds { essential, firm, counted, growth, comfort, vital, weight }];
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
             let (promised, joins) = (Rate::ZERO, Rate::ZERO);
             let copy = CopyDemand { live, usual: Rate::kbps(8), has_backlog: true, in_use };
@@ -241,6 +258,23 @@ mod tests {
         };
         let crowded = [shares(86, 96, 96), shares(20, 96, 96), shares(20, 45, 500)];
         assert_eq!((crowded, shares(7, 7, 7)), ([[96, 4], [92, 8], [92, 8]], [7, 53]));
+    }
+
+    #[test]
+    fn a_failing_rendition_leaves_room_to_step_down_but_the_lowest_gives_up_nothing() {
+        let joins = |lowest: u64| {
+            let swarm = |essential, firm: Option<u64>| SwarmNeeds {
+                essential: Rate::kbps(essential),
+                firm: firm.map(Rate::kbps),
+                weight: 1.0,
+                ..SwarmNeeds::default()
+            };
+            let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(1_000));
+            let (promised, joins, sources, copy) = Default::default();
+            let swarms = &[swarm(5_000, Some(200)), swarm(lowest, None)];
+            Demands { params, capacity, promised, joins, swarms, sources, copy }.ledger().joins
+        };
+        assert_eq!([50, 600, 900].map(joins), [350, 200, 100].map(Rate::kbps));
     }
 
     #[test]

@@ -159,9 +159,10 @@ impl Seeders {
                 (params.rendition_floor + reliance.prefixes / prefixes) * rate.as_kbps() as f64;
             // To soften is to let a crowd have what those who are watching count on.
             let counted = if signer.softens { Rate::ZERO } else { needs.counted };
+            let firm = needs.firm.filter(|_| rate > lowest);
             let (needs, lane_price) = match rate {
                 Rate::ZERO => Default::default(),
-                _ => (SwarmNeeds { weight, counted, ..needs }, seeder.lane_price()),
+                _ => (SwarmNeeds { weight, counted, firm, ..needs }, seeder.lane_price()),
             };
             demands.push(SwarmDemand {
                 needs,
