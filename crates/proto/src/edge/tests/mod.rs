@@ -190,6 +190,28 @@ fn granted(leases: &mut Leases, now: Instant, viewers: Range<u16>, purpose: Purp
     viewers.filter_map(|viewer| leases.grant(now, application(viewer, purpose), BUDGET)).count()
 }
 
+#[test]
+fn a_carrier_may_have_the_last_of_the_budget_for_the_lowest_rendition_but_for_no_other() {
+    let behind_a_carrier = |has_lower| {
+        let mut leases = leases();
+        let mut others = 0..;
+        while leases.free(BUDGET) > BUDGET.scaled(0.25) {
+            let asked = application(others.next().unwrap(), Purpose::NoPath);
+            leases.grant(at(0), asked, BUDGET).unwrap();
+        }
+        let phone = |port: u16| Application {
+            holder: ((address(9_000).ip(), port).into(), port.into()),
+            has_lower: Some(has_lower),
+            ..application(9_000, Purpose::NoPath)
+        };
+        let before = leases.free(BUDGET);
+        (1..1_000).for_each(|port| _ = leases.grant(at(0), phone(port), BUDGET));
+        before.less(leases.free(BUDGET)).ratio(BUDGET)
+    };
+    let shares = [false, true].map(behind_a_carrier);
+    assert!(shares[0] > 0.12 && shares[1] < 0.05, "{shares:?}");
+}
+
 /// Each viewer hoards its tokens and spends them all at a random moment, renews or not, and may give
 /// its lease back. No sliding window may hold more than the budget.
 #[test]
