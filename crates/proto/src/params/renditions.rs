@@ -12,8 +12,10 @@ params! {
         overload: f64 = 1.05,
         /// Strong viewers also carry a lower rendition whose swarm is above this load.
         help_load: f64 = 0.75,
-        /// The lowest rendition is kept ready for this share of a higher one's audience to come down.
+        /// The lowest rendition is kept ready for this share of a higher one's audience to come down...
         standby_share: f64 = 0.15,
+        /// ...or for as many as would take this share of the higher one's bytes (journal 5303).
+        standby_cost: f64 = 0.06,
         /// The `gain` for helping. Too many helpers only use upload that was idle, and too few leave a queue.
         help_urgency: f64 = 4.0,
         /// They stop once it is below this.
@@ -55,16 +57,20 @@ params! {
         look_back: TimeDelta = TimeDelta::millis(750),
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
+        /// Nor does it try one, for the `max_hold_time`, that fetches have not come this many times as fast as.
+        line_headroom: f64 = 1.45,
         /// It also steps down once its oldest missing generation is this much older than usual...
         backlog_margin: TimeDelta = TimeDelta::millis(900),
         /// ...or this old, which is all that counts while parents or an edge can make it up...
         most_backlog: TimeDelta = TimeDelta::millis(3_500),
-        /// ...and up to this much older, the more that it uploads.
-        giver_patience: TimeDelta = TimeDelta::millis(1_500),
+        /// ...and up to this much older, the more that it uploads. The lower swarm needs that upload (journal 5303).
+        giver_patience: TimeDelta = TimeDelta::millis(800),
         /// So many missing generations are left out of that, since a full swarm is slow to repair the odd one.
         stragglers: usize = 2,
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
+        /// It passes over a rendition whose swarm could not yet carry this share of its own (journal 5303).
+        refuge_share: f64 = 0.15,
         /// What a swarm keeps of the uplink of a viewer that is about to leave it.
         leaving_share: f64 = 0.05,
         /// One that leaves because it is behind forwards both in full, until it has fallen this much further behind.

@@ -75,7 +75,9 @@ impl Balancer<'_> {
     /// The demand of a lower rendition that is to be provided for.
     fn with_standby(&self, rung: &Rung) -> Rung {
         let is_lowest = self.ladder.live().next_back().is_some_and(|it| it.id == rung.id);
-        let standby = if is_lowest { self.own.demand * self.params.standby_share } else { 0.0 };
+        let affordable = self.params.standby_cost * self.own.bitrate.ratio(rung.bitrate);
+        let share = affordable.min(1.0).max(self.params.standby_share);
+        let standby = if is_lowest { self.own.demand * share } else { 0.0 };
         Rung { demand: rung.demand + standby, ..*rung }
     }
 

@@ -11,6 +11,8 @@ pub(super) struct Remainder {
     pub is_reserve: bool,
     /// For how long both parents and the edge have been needed, less the time since.
     pub shortfall: TimeDelta,
+    /// The tracker had lanes for it when it was let in, but its line had yet to show room for them.
+    pub has_declined_lanes: bool,
     /// It asks for no lanes before this.
     pub stays_until: Instant,
     /// The length of the next stay. It doubles, since the tracker's sums may not show what we lack.
@@ -23,6 +25,7 @@ impl Remainder {
             params,
             room: Rate::ZERO,
             is_reserve: false,
+            has_declined_lanes: false,
             shortfall: TimeDelta::ZERO,
             stays_until: Instant::LONG_AGO,
             next_stay: params.least_stay,

@@ -67,10 +67,15 @@ impl Subscription {
     pub(super) fn follow_tracker(&mut self, now: Instant, answer: &PeerResponse) {
         self.remainder.is_reserve = answer.edge_is_reserve;
         self.remainder.room = Rate::kbps(answer.edge_room.into());
+        // The edge's past and the swarm's present together would choke a thin line. See journal 5302.
+        let starts_on_edge = self.edge_has_room() && !self.wants_lanes(now);
         let (is_member, is_on_edge) =
             (self.mesh.join.is_admitted(), &mut self.mesh.parents.is_on_edge);
         match answer.decision {
-            AdmissionDecision::Admitted if !is_member => *is_on_edge = answer.stay_on_edge,
+            AdmissionDecision::Admitted if !is_member => {
+                *is_on_edge = answer.stay_on_edge || starts_on_edge;
+                self.remainder.has_declined_lanes = starts_on_edge && !answer.stay_on_edge;
+            }
             AdmissionDecision::AnnounceAck if now >= self.remainder.stays_until => {
                 *is_on_edge &= answer.stay_on_edge
             }
@@ -83,8 +88,8 @@ impl Subscription {
         self.mesh.parents.is_on_edge &= self.mesh.join.is_admitted();
         if self.mesh.parents.is_on_edge && !self.edge.as_ref().is_some_and(|it| it.can_repair()) {
             self.mesh.parents.is_on_edge = false;
-            // The swarm has kept no lanes for it, so unless it pays its way it must ask like anyone else.
-            if !self.may_pay_its_way() {
+            // Unless it pays its way or was let in for lanes, it must ask for those like anyone else.
+            if !self.may_pay_its_way() && !self.remainder.has_declined_lanes {
                 self.leave(now, Departure::Refused(Refusal::Full), now, net);
                 self.mesh.join.handle(now, JoinEvent::Withdrew);
             }
