@@ -1239,6 +1239,10 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5051. Three ways past the edge's budget](5051-three-ways-past-the-budget.md)
 - [5052. What the copy is sure of](5052-what-the-copy-is-sure-of.md)
 - [5053. A lag that viewers can see](5053-a-lag-that-viewers-can-see.md)
+- [5300. Queued beside spare upload](5300-queued-beside-spare-upload.md)
+- [5301. Room for joins on a small origin](5301-room-for-joins.md)
+- [5302. Thin lines and carriers in a league](5302-thin-lines-and-carriers-in-a-league.md)
+- [5303. A swarm to step down to](5303-a-swarm-to-step-down-to.md)
 - [5350. Crates that show the design, and a shorter manual](5350-rooms.md)
 - [5351. Results up to 0.6](5351-results-up-to-0.6.md)
 - [5500. The final at full size, and where its time goes](5500-the-final-at-full-size.md)
