@@ -56,20 +56,29 @@ const SYSTEMS = {
   watch: () => ({ ...SYSTEMS.edge(), isNative: true }),
   // So small an origin leaves a newcomer to the viewer who is there already.
   swarm: () => swarmcast((host, frames) => Origin.start(host, frames, capOf(2))),
+  // With so many parents, a newcomer need not prove that it is fed before it plays.
+  mesh: () => ({
+    ...swarmcast((host, frames) => Origin.start(host, frames, capOf(3))),
+    regulars: 7,
+  }),
   origin: () => swarmcast((host, frames) => Origin.start(host, frames, capOf(50))),
   "p2p-media-loader": () => import("./rival/index.js"),
 };
 
-/** In the page: notes when the socket opens, when the core is ready, and when each frame is shown. */
+/** In the page: notes when a link opens, when the core is ready, and when each frame is shown. */
 function watchSteps() {
   const [steps, frames] = [(window.steps = {}), (window.shownAt = [])];
   window.verifiedAt = [];
   const note = (name) => (steps[name] ??= performance.now());
-  window.WebSocket = class extends WebSocket {
+  window.RTCPeerConnection = class extends RTCPeerConnection {
     constructor(...details) {
       super(...details);
-      this.addEventListener("open", () => note("socket open"));
-      this.addEventListener("message", () => note("first reply"));
+      this.addEventListener("signalingstatechange", () => {
+        if (this.remoteDescription?.type === "answer") note("first answer");
+      });
+      this.addEventListener("connectionstatechange", () => {
+        if (this.connectionState === "connected") note("first link");
+      });
     }
   };
   window.Worker = class extends Worker {
@@ -123,7 +132,7 @@ async function visit(browser, url) {
     const afterwards = { "longest still": Math.max(...gaps), behind: 1000 * delay };
     const files = performance
       .getEntriesByType("resource")
-      .filter((it) => /swarmcast|edge/.test(it.name));
+      .filter((it) => /swarmcast|edge|signal/.test(it.name));
     const nameOf = ({ name }) =>
       name.includes("/edge/") ? "first object" : name.split("/").at(-1);
     files.forEach((it) => (steps[nameOf(it)] ??= it.responseEnd));
@@ -160,21 +169,19 @@ async function watch(host, link) {
   return { output };
 }
 
-async function measure({ buildPage, startOrigin, hasEdge, isNative }, network) {
+async function measure({ buildPage, startOrigin, hasEdge, isNative, regulars = 1 }, network) {
   const site = await startSite(await network.addHost(LINK), await buildPage(network));
   const seat = async (link) =>
     launch(await network.addHost({ ...link, filters: true }), [
       `--unsafely-treat-insecure-origin-as-secure=${site.url}`,
     ]);
-  const [visitor, regular] = [
-    await seat(LINK),
-    await seat({ ...LINK, loss: 0, blocks_udp: hasEdge }),
-  ];
+  const [visitor, seats] = [await seat(LINK), []];
+  while (seats.length < regulars) seats.push(await seat({ ...LINK, loss: 0, blocks_udp: hasEdge }));
   // A segment must begin with a keyframe, so every system gets one each second.
   const { link } = await startOrigin(await network.addHost(LINK), loadClip(120, 1, Number(KBPS)));
   await sleep(7000);
-  // One viewer is there already, to be a parent, or to keep the edge's cache warm.
-  await (await regular.newPage()).goto(`${site.url}/#${link}`);
+  // These are there already, to be parents or to keep the edge's cache warm.
+  for (const regular of seats) await (await regular.newPage()).goto(`${site.url}/#${link}`);
   await sleep(8000);
   const visits = [];
   const home = isNative && (await network.addHost({ ...LINK, filters: true }));

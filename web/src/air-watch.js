@@ -4,7 +4,7 @@
 // last, and what the origins say comes before such a guess. See journal 1944.
 
 import { NO_STREAM, OTHER_STREAM, askOrigins, keepAsking } from "./next-broadcast.js";
-import { NOT_OVER, NO_SOCKET, REMOVED } from "./strings.js";
+import { NOT_OVER, NO_POST, REMOVED } from "./strings.js";
 
 /**
  * @typedef {import("./rewind/rewinder.js").Told} Told
@@ -72,7 +72,7 @@ export class AirWatch {
     if (this.#finding === "not-started" && !hasHadVideo) return ["not-started"];
     // Only a named stream's servers can tell a break from the end.
     if (isOffAir(this.#finding)) return ["interrupted", this.#isNamed ? NOT_OVER : undefined];
-    return state === "unreachable" && this.#finding === "live" ? [state, NO_SOCKET] : told;
+    return state === "unreachable" && this.#finding === "live" ? [state, NO_POST] : told;
   }
 
   /** @param {boolean} isUrgent */

@@ -14,6 +14,10 @@ export class Connection {
   /** The data channel, in a browser that cannot hand it to the worker. */
   #relayed;
   #isClosed = false;
+  #isAnswered = false;
+  #onDescribed;
+  /** Resolves to our SDP, or to nothing if there will be none. */
+  described = new Promise((resolve) => (this.#onDescribed = resolve));
   #onClose = () => {};
 
   /** `id` is the core's number for it, and `port` leads to the worker. */
@@ -23,7 +27,7 @@ export class Connection {
 
   /**
    * Makes our offer or answer, and resolves when only the wait for our addresses is left. The second
-   * argument has the details of the core's `Host.connect`.
+   * argument has the details of the core's `Host.connect`. One that `isCard` offers even after answering.
    */
   describe(create, call, network) {
     if (this.#isClosed) return undefined;
@@ -33,21 +37,25 @@ export class Connection {
     return Promise.race([described, closed]);
   }
 
-  async #describe(create, { offer, gathers, streams }, { addresses, ice }) {
+  async #describe(create, { offer, gathers, streams, isCard }, { addresses, ice }) {
     const peer = (this.#peer = create());
     this.#addChannel();
-    const gathered = gathers && addresses.gather(peer, addresses.asksEach);
+    const asks = addresses.asksEach;
+    const gathered = gathers && addresses.gather(peer, asks);
     this.#ice = ice.watch(peer, () => this.#public);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await describeLocally(peer);
+    if (isCard && offer) await describeLocally(peer);
     const send = (found) => {
       if (found) this.#public = addresses.of(found);
       const lines = this.#public.map(
         ({ priority, host, port }) =>
           `a=candidate:0 1 udp ${priority} ${host} ${port} typ srflx\r\n`,
       );
-      this.#port.call("onDescribed", this.#id, peer.localDescription.sdp + lines.join(""));
+      const sdp = peer.localDescription.sdp + lines.join("");
+      this.#port.call("onDescribed", this.#id, sdp, asks);
+      this.#onDescribed(sdp);
     };
     Promise.resolve(gathered)
       .then(send)
@@ -75,10 +83,14 @@ export class Connection {
   }
 
   #tell(event, ...details) {
+    if (event === "onClosed") this.#onDescribed();
     this.#port.call("tellLink", this.#id, event, ...details);
   }
 
+  /** Only the first answer counts. The core gives an early card the same one again. */
   accept(answer, streams) {
+    if (this.#isAnswered) return;
+    this.#isAnswered = true;
     const apply = () =>
       this.#tracks?.takeAnswer(answer, streams) ??
       this.#peer.setRemoteDescription({ type: "answer", sdp: answer });

@@ -45,10 +45,10 @@ export class Violations {
     if (this.#find(/^media-src blob/)) return "blob: in media-src";
   }
 
-  /** The same, if that is why no server of `link` answers by `scheme`, which is "ws" or "http". */
-  ofServers(link, scheme) {
+  /** The same, if that is why no server of `link` answers. */
+  ofServers(link) {
     for (const violation of this.#seen) {
-      const [, server, host] = violation.match(`^connect-src (${scheme}s?://([^/]+))`) ?? [];
+      const [, server, host] = violation.match(/^connect-src (https?:\/\/([^/]+))/) ?? [];
       if (host && link.includes(host)) return `${server} in connect-src`;
     }
   }

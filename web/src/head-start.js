@@ -1,12 +1,13 @@
-// What a page can do for its first picture before the core has come: open a socket to a tracker, get
-// a lease, and fetch the first video.
+// What a page can do for its first picture before the core has come: call a tracker, get a
+// lease, and fetch the first video.
 // The origin's own page has a copy of this inside it, and so begins before any script has come.
 
+import { Addresses } from "./addresses.js";
+import { EarlyPosts } from "./early-posts.js";
 import { EDGE_OPTIONS, fetchObject, openConnection } from "./edge.js";
 import { OpeningFetch } from "./opening-fetch.js";
 import { isHttps } from "./page-address.js";
 import { lacksTicket } from "./ticket.js";
-import { TrackerSocket } from "./tracker-socket.js";
 
 /** The most bytes and milliseconds that the list of trackers may take. */
 const LIST_LIMITS = [1280, 5000];
@@ -15,14 +16,18 @@ export class HeadStart {
   link;
   /** What the page shows to every tracker, which makes it the same viewer to each. */
   secret = crypto.getRandomValues(new Uint8Array(16));
-  socket;
-  /** Whether that is to a separate tracker, and not to the origin. */
+  /** Its requests, if it has anything to ask. */
+  posts;
+  /** Whether they go to a separate tracker, and not to the origin. */
   isSeparate;
   opening;
   /** When it asked for a lease, if it did. */
   askedAt;
   /** With an edge, a quick start is nearly always granted. */
   expectsLease;
+  /** Whom to ask for STUN, if parents are wanted before the core has come. They are, if nothing else is likely to give a picture. */
+  earlyStun;
+  addresses = new Addresses();
   /** The origin's list of trackers, once the edge has sent it, and a promise of that. The core verifies it. */
   trackerList;
   listFetched;
@@ -43,16 +48,17 @@ export class HeadStart {
     const standby = /[?&]standby=([\w.:[\]-]+)/.exec(link)?.[1];
     const servers = { edge, origin: urlOf(origin), standby: urlOf(standby) };
     const opening = (this.opening = new OpeningFetch(servers, this.#aborter.signal));
-    if (mayAsk) this.askedAt = performance.now();
-    const page = {
+    if (mayAsk && authority) {
+      this.askedAt = performance.now();
+      const posts = (this.posts = new EarlyPosts(authority + path, this.secret, {
+        text: (json) => opening.onText(json, posts),
+        datagram: (bytes) => opening.onDatagram(bytes),
+      }));
       // A ticket must be exchanged for a pass first, which the worker does.
-      asksForLease: !hasTicket,
-      open: () => hasTicket && opening.begin(this.socket),
-      text: (json) => opening.onText(json, this.socket),
-      datagram: (bytes) => opening.onDatagram(bytes),
-    };
-    this.socket =
-      authority && new TrackerSocket(authority + path, this.secret, mayAsk ? page : undefined);
+      if (hasTicket) queueMicrotask(() => opening.begin(posts));
+      else posts.send("start");
+      if (!hasTicket && !edge) this.earlyStun = authority;
+    }
     if (!edge) return;
     const list = fetchObject(`${edge}/trackers`, "", ...LIST_LIMITS, this.#aborter.signal);
     this.listFetched = list.then(([, file]) => (this.trackerList = file));
@@ -71,6 +77,7 @@ export class HeadStart {
 
   close() {
     this.#aborter.abort();
-    this.socket?.close();
+    this.posts?.close();
+    this.addresses.stop();
   }
 }

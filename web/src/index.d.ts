@@ -29,7 +29,7 @@ export type PassingState =
   | "shed"
   /** The connection cannot carry the stream. */
   | "too-slow"
-  /** No tracker answers by WebSocket. */
+  /** No tracker answers. */
   | "unreachable"
   /** It cannot reach other viewers, and there is no room to serve it over HTTP. */
   | "no-path"

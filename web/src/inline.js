@@ -8,7 +8,8 @@ import { withTicket } from "./ticket.js";
 const player = document.querySelector("swarmcast-player");
 const [link, ticket] = ["link", "ticket"].map((name) => player.getAttribute(name)?.trim());
 const whole = withTicket(link, ticket);
-const { opening, expectsLease } = (window.swarmcastHeadStart = new HeadStart(whole, true));
+const headStart = (window.swarmcastHeadStart = new HeadStart(whole, true));
+const { opening, expectsLease, earlyStun, addresses } = headStart;
 
 const add = (name, fields) =>
   document.head.append(Object.assign(document.createElement(name), fields));
@@ -29,3 +30,6 @@ opening.onNews = (event) => {
   if (event === "ts") add("link", { rel: "modulepreload", href: "swarmcast-ts.js" });
   if (event === "begin" && !expectsLease) preload("swarmcast-opening.wasm");
 };
+if (earlyStun && /^(share|take)$/.test(player.getAttribute("peers") ?? "share")) {
+  addresses.find({ iceServers: [{ urls: [`stun:${earlyStun}`] }] }).catch(() => {});
+}

@@ -11,20 +11,20 @@ export const LONGEST_OPENING_MS = 30_000;
 const TRACKER_MESSAGE = 4;
 
 /**
- * @typedef {{send(text: string): void}} Socket
+ * @typedef {{send(text: string): unknown}} Tracker
  * @typedef {(event: string, ...details: unknown[]) => void} Listener
  */
 
 /**
- * @param {Socket} socket
+ * @param {Tracker} tracker
  * @param {Uint8Array} nonce
  */
-async function askTime(socket, nonce) {
-  socket.send(`time ${nonce}`);
+async function askTime(tracker, nonce) {
+  tracker.send(`time ${nonce}`);
   // Timers that were set together would fire together in a busy page, and all get one answer.
   for (const pause of TIME_PAUSES_MS) {
     await new Promise((resolve) => setTimeout(resolve, pause));
-    socket.send(`time ${nonce}`);
+    tracker.send(`time ${nonce}`);
   }
 }
 
@@ -73,15 +73,15 @@ export class OpeningFetch {
   }
 
   /**
-   * Takes the answer to the request for a lease, which is in the socket's address.
+   * Takes the answer to the request for a lease.
    * @param {string} json
-   * @param {Socket} socket
+   * @param {Tracker} tracker
    */
-  onText(json, socket) {
+  onText(json, tracker) {
     const { paths, isTs, server, offset, mostBytes, timeoutMs } = JSON.parse(json);
     if (isTs) this.#tell("ts");
     if (!paths?.length || this.#listensUntil) return;
-    this.begin(socket);
+    this.begin(tracker);
     this.#leaseTold = new Promise((resolve) => (this.#onLeaseTold = resolve));
     for (const [nth, path] of paths.entries()) {
       this.fetch(server, path, nth === 0 ? offset : 0, mostBytes, timeoutMs);
@@ -90,13 +90,13 @@ export class OpeningFetch {
 
   /**
    * There is a lease, or else a ticket for the worker to get one with.
-   * @param {Socket} socket
+   * @param {Tracker} tracker
    */
-  begin(socket) {
+  begin(tracker) {
     const [nonce, now] = [crypto.getRandomValues(new Uint8Array(16)), performance.now()];
     this.#listensUntil = now + LONGEST_OPENING_MS;
     this.#tell("begin", this.#askedAt, now, Date.now(), nonce);
-    askTime(socket, nonce);
+    askTime(tracker, nonce);
   }
 
   /** @param {Uint8Array} datagram */

@@ -8,8 +8,8 @@ export const DAMAGED_LINK = "part of it is missing or mistyped. Copy the whole l
 export const NO_DOWNLOAD = "its files couldn’t be downloaded. Reload the page";
 export const BROWSER_FAULT =
   "this browser, or one of its extensions, stopped it. Reload the page, or try another browser";
-export const NO_SOCKET =
-  "its server answers, but no WebSocket gets through. A proxy or a filter may be blocking those, or the server may be busy. Still trying";
+export const NO_POST =
+  "its server answers, but does not take the player’s requests. It may be busy, or a proxy or a filter may be blocking them. Still trying";
 const WILL_GO_ON = "It will carry on from here by itself.";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 

@@ -1,14 +1,6 @@
 // What the core needs of a browser. The build and `polyfills.js` see to the rest.
 
-const NEEDED = [
-  "WebAssembly",
-  "Worker",
-  "WebSocket",
-  "MessageChannel",
-  "TextDecoder",
-  "fetch",
-  "crypto",
-];
+const NEEDED = ["WebAssembly", "Worker", "MessageChannel", "TextDecoder", "fetch", "crypto"];
 
 /** The last to come was a way to stop a fetch, in Chromium 66. */
 export const canRunCore = () =>

@@ -3,19 +3,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { attachSwarm } from "../lib/hls.js";
-import { TrackerSocket } from "../src/tracker-socket.js";
+import { post } from "../src/post.js";
 
 function visit(href, baseURI = href) {
   Object.assign(globalThis, { location: new URL(href), document: { baseURI } });
 }
 
-test("a frame with no address of its own dials as its maker would", () => {
+test("a frame with no address of its own dials as its maker would", (t) => {
   const dialled = [];
-  globalThis.WebSocket = class {
-    constructor(url) {
-      dialled.push(new URL(url).protocol);
-    }
-  };
+  t.mock.method(globalThis, "fetch", (url) => dialled.push(new URL(url).protocol));
   for (const page of [
     ["about:srcdoc", "https://site.example/"],
     ["blob:https://site.example/1"],
@@ -23,9 +19,9 @@ test("a frame with no address of its own dials as its maker would", () => {
     ["http://site.example/", "https://cdn.example/"],
   ]) {
     visit(...page);
-    new TrackerSocket("live.example:7350");
+    post("live.example:7350", [], 0, []);
   }
-  assert.deepEqual(dialled, ["wss:", "wss:", "ws:", "ws:"]);
+  assert.deepEqual(dialled, ["https:", "https:", "http:", "http:"]);
 });
 
 test("the loader leaves the swarm when hls.js loads any other address", () => {

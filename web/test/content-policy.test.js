@@ -51,7 +51,7 @@ test("the recommended policy is enough, and the player names any part that is mi
     [edited("media-src blob:", "media-src 'self'"), "blob: in media-src"],
     [edited("'wasm-unsafe-eval'", ""), "'wasm-unsafe-eval' in script-src"],
     [edited("connect-src 'self'", "connect-src"), "own address in connect-src"],
-    [edited(`ws://${server}`, ""), `ws://${server} in connect-src`],
+    [edited(`http://${server}`, ""), `http://${server} in connect-src`],
     [edited(`http://${server}`, ""), `http://${server} in connect-src`, 'peers="none"'],
   ]) {
     const page = await visit(policy, attributes);

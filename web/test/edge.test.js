@@ -281,8 +281,7 @@ test("a page fetches its first video before the core has come, if a lease allows
     await page.route("**/swarmcast-opening.wasm", (route) => route.abort());
     const core = new Promise((resolve) => page.route("**/swarmcast.wasm", resolve));
     let isOpen = false;
-    for (const frame of ["framesent", "framereceived"])
-      page.on("websocket", (it) => it.on(frame, () => (isOpen = true)));
+    page.on("response", (it) => (isOpen ||= it.url().endsWith("/signal")));
     const ticket = flags.length > 0 ? /ticket=\S+/.exec(origin.run("ticket"))[0] : "";
     await page.goto(`http://${origin.host.ip}:7350/#${ticket}`, { waitUntil: "commit" });
     await eventually(() => isOpen);

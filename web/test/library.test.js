@@ -62,7 +62,12 @@ function trackResources() {
     };
   };
   track("RTCPeerConnection", (it) => it.signalingState !== "closed");
-  track("WebSocket", (it) => it.readyState < WebSocket.CLOSING);
+  const { fetch } = window;
+  window.fetch = (url, options) => {
+    const request = fetch(url, options);
+    open.set(request, () => `a request to ${url}`);
+    return request.finally(() => open.delete(request));
+  };
   track("Worker", () => true);
   const { terminate } = Worker.prototype;
   Worker.prototype.terminate = function () {

@@ -68,19 +68,14 @@ async function broadcast(t, link = {}, ...flags) {
   return { stage, origin, watch, giver: await watch(await stage.profile(link)), newTaker };
 }
 
-/** Runs in the page. A tracker's messages reach it at least `gapMs` apart, as on a busy machine. */
-function spaceOutMessages(gapMs) {
-  const { set } = Object.getOwnPropertyDescriptor(WebSocket.prototype, "onmessage");
-  let due = 0;
-  const delayed = (handler) => (event) => {
-    due = Math.max(due + gapMs, Date.now());
-    setTimeout(() => handler(event), due - Date.now());
+/** Runs in the page. Each reply of a tracker's reaches it `delayMs` late, as on a busy machine. */
+function delayReplies(delayMs) {
+  const { fetch } = window;
+  window.fetch = async (url, options) => {
+    const reply = await fetch(url, options);
+    if (options?.method === "POST") await new Promise((resolve) => setTimeout(resolve, delayMs));
+    return reply;
   };
-  Object.defineProperty(WebSocket.prototype, "onmessage", {
-    set(handler) {
-      set.call(this, handler && delayed(handler));
-    },
-  });
 }
 
 describe("RTP and its fallback", { concurrency: true }, () => {
@@ -131,7 +126,7 @@ describe("RTP and its fallback", { concurrency: true }, () => {
     configure("all");
     await until(giver, () => origin.process.log.some((it) => /every browser/.test(it)));
     await first.close();
-    await safari.addInitScript(spaceOutMessages, 80);
+    await safari.addInitScript(delayReplies, 80);
     const second = await watch(safari);
     await settlesOn("rtp", giver.host);
 

@@ -35,9 +35,13 @@ test("the page says what is wrong with a link, a browser or a network", async (t
   await expectMotion(await visit((await stage.origin()).link, deaf));
   const link = await small();
   await expectState(await visit(link.replace(/\w{64}/, KEY)), "bad-link", "another broadcast");
-  const noSockets =
-    "WebSocket = new Proxy(WebSocket, { construct: (Real) => new Real('ws://' + location.host) })";
-  await expectState(await visit(link, noSockets), "unreachable", "no WebSocket gets through");
+  const noPosts = `fetch = new Proxy(fetch, { apply: (real, _, [url, options]) =>
+    options?.method === "POST" ? Promise.reject(new TypeError()) : real(url, options) })`;
+  await expectState(
+    await visit(link, noPosts),
+    "unreachable",
+    "does not take the player’s requests",
+  );
   await expectState(await visit(link, "delete RTCPeerConnection"), "no-webrtc", "has no WebRTC");
 });
 

@@ -28,7 +28,9 @@ test("pages find a new tracker by the edge's page or by the list, or else use th
   /** The servers that have answered a page at `url`, in order, once it plays and `last` has. */
   const serversOf = async (url, last, policy) => {
     const [page, servers] = [await profile.newPage(), new Set()];
-    page.on("websocket", (it) => it.on("framereceived", () => servers.add(new URL(it.url()).host)));
+    page.on("response", (it) => {
+      if (it.url().endsWith("/signal") && it.ok()) servers.add(new URL(it.url()).host);
+    });
     if (policy) {
       const headers = { "Content-Type": "text/html", "Content-Security-Policy": policy };
       const body = readFileSync(`${DIST}/index.html`);
@@ -47,6 +49,6 @@ test("pages find a new tracker by the edge's page or by the list, or else use th
   assert(!origin.link.includes(tracker));
   await serversOf(embedded, tracker);
 
-  const policy = `connect-src 'self' ws://${own} http://${own} ${new URL(edge).origin}`;
+  const policy = `connect-src 'self' http://${own} ${new URL(edge).origin}`;
   assert.deepEqual(await serversOf(embedded, own, policy), [own]);
 });

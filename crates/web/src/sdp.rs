@@ -6,12 +6,15 @@ use std::net::{IpAddr, SocketAddr};
 use swarmcast_proto::is_public;
 use swarmcast_proto::webrtc::{Candidate, Description};
 
-/// Which end of the exchange a description is, and from what kind of node.
-#[derive(Clone, Copy)]
-pub struct Kind {
-    pub is_offer: bool,
-    /// A native node only answers connectivity checks, and is always the DTLS server.
-    pub is_native: bool,
+/// What the maker of a description is in the exchange.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// It leaves DTLS's roles to us.
+    Offer,
+    /// A browser that is the DTLS client.
+    Client,
+    /// A browser that is the DTLS server.
+    Server,
 }
 
 /// What matters in a browser's own description.
@@ -76,15 +79,16 @@ fn most_useful(mut gathered: Vec<Gathered>) -> Vec<Candidate> {
     chosen
 }
 
-/// SDP for a peer's description.
-pub fn write(description: &Description, Kind { is_offer, is_native }: Kind) -> String {
+/// SDP for a peer's description. One that `is_native` only answers connectivity checks, and is always
+/// the DTLS server.
+pub fn write(description: &Description, kind: Kind, is_native: bool) -> String {
     let Description { ufrag, password, fingerprint, candidates } = description;
     let fingerprint = fingerprint.map(|byte| format!("{byte:02X}")).join(":");
     let lite = if is_native { "a=ice-lite\r\n" } else { "" };
-    let setup = match (is_offer, is_native) {
-        (true, _) => "actpass",
-        (false, true) => "passive",
-        (false, false) => "active",
+    let setup = match kind {
+        Kind::Offer => "actpass",
+        Kind::Client if !is_native => "active",
+        Kind::Client | Kind::Server => "passive",
     };
     let mut sdp = format!(
         "v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\n{lite}a=group:BUNDLE 0\r\n\
@@ -107,7 +111,9 @@ pub fn write(description: &Description, Kind { is_offer, is_native }: Kind) -> S
 mod tests {
     use super::*;
 
-    const OFFER: Kind = Kind { is_offer: true, is_native: false };
+    fn offer(description: &Description) -> String {
+        write(description, Kind::Offer, false)
+    }
 
     fn description(hosts: &[&str]) -> Description {
         Description {
@@ -124,8 +130,7 @@ mod tests {
     #[test]
     fn a_public_address_is_kept_however_many_private_ones_come_before_it() {
         let hosts = ["a.local", "b.local", "c.local", "d.local", "e.local", "64.0.113.9"];
-        let sdp =
-            write(&description(&hosts), OFFER) + "a=candidate:9 1 tcp 1 f.local 9 typ host\r\n";
+        let sdp = offer(&description(&hosts)) + "a=candidate:9 1 tcp 1 f.local 9 typ host\r\n";
         assert_eq!(read(&sdp), Some(description(&["64.0.113.9", "a.local", "b.local", "c.local"])));
     }
 
@@ -144,7 +149,7 @@ mod tests {
         ];
         for _ in 0..lines.len() {
             lines.rotate_left(1);
-            let sdp = write(&description(&[]), OFFER)
+            let sdp = offer(&description(&[]))
                 + &lines.map(|it| format!("a=candidate:1 {it}\r\n")).concat();
             let best = ["64.0.0.9", "2a00::5", "192.168.1.2", "172.17.0.1"];
             assert_eq!(read(&sdp), Some(description(&best)));
@@ -153,17 +158,17 @@ mod tests {
 
     #[test]
     fn rtp_streams_take_the_place_of_the_last_private_address_and_are_no_address_themselves() {
-        let sdp = write(&description(&["a.local", "b.local", "c.local", "64.0.113.9"]), OFFER)
+        let sdp = offer(&description(&["a.local", "b.local", "c.local", "64.0.113.9"]))
             + "a=ssrc:7 cname:x\r\na=ssrc:7 msid:- y\r\na=ssrc:4294967295 cname:x\r\n";
         let ours = read(&sdp).unwrap();
         assert!(ours.is_valid() && ours.rtp_streams() == [7, u32::MAX]);
-        let theirs = read(&write(&ours, OFFER));
+        let theirs = read(&offer(&ours));
         assert_eq!(theirs, Some(description(&["64.0.113.9", "a.local", "b.local"])));
     }
 
     #[test]
     fn a_stranger_cannot_have_the_browser_look_up_a_name() {
-        let sdp = write(&description(&["spy.example.org", "2001:db8::1"]), OFFER);
+        let sdp = offer(&description(&["spy.example.org", "2001:db8::1"]));
         assert!(!sdp.contains("spy") && sdp.contains("2001:db8::1 7 typ host"));
     }
 }

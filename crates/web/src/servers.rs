@@ -1,25 +1,24 @@
-//! The page's WebSockets, which it knows by number and the node by address.
+//! The trackers, which the page knows by name and the node by address.
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::webrtc::{SocketAction, TrackerSocket, server_address};
-use swarmcast_proto::{Instant, StreamUrl, Viewer};
+use swarmcast_proto::webrtc::server_address;
+use swarmcast_proto::{StreamUrl, Viewer};
 
 use crate::Host;
 
-pub struct Server {
+struct Server {
     authority: String,
-    pub address: SocketAddr,
-    pub socket: TrackerSocket,
+    address: SocketAddr,
 }
 
 /// The link's servers, and then those of the origin's list that the viewer has had need of.
 #[derive(Default)]
 pub struct Servers {
-    pub all: Vec<Server>,
+    all: Vec<Server>,
     /// See [`StreamUrl::path`].
     path: String,
-    /// Some server has answered STUN. Until then one that refuses a socket may just not have started.
+    /// Some server has answered STUN. Until then one that refuses a connection may just not have started.
     pub has_stun_answer: bool,
     /// Whom the page was last told to ask for STUN.
     stun: Option<[SocketAddr; 2]>,
@@ -35,9 +34,12 @@ impl Servers {
     }
 
     fn add(&mut self, authority: &str) -> usize {
-        let (address, socket) = (server_address(authority), TrackerSocket::default());
-        self.all.push(Server { authority: authority.into(), address, socket });
+        self.all.push(Server { authority: authority.into(), address: server_address(authority) });
         self.all.len() - 1
+    }
+
+    pub fn has(&self, address: SocketAddr) -> bool {
+        self.all.iter().any(|it| it.address == address)
     }
 
     /// The number of the server at `address`, if the link or the `viewer`'s list has one there.
@@ -46,27 +48,14 @@ impl Servers {
         known.or_else(|| Some(self.add(viewer.tracker_name(address)?.as_str())))
     }
 
-    pub fn send(&mut self, now: Instant, index: usize, datagram: &[u8], host: &Host) {
-        let server = &mut self.all[index];
-        server.socket.may_be_absent = !self.has_stun_answer;
-        match server.socket.on_send(now, datagram) {
-            SocketAction::Send => host.send_to_tracker(index, datagram),
-            SocketAction::Open => self.open(index, host),
-            SocketAction::Wait => {}
-        }
+    /// What comes between the scheme and `/signal`, for a server that has been found.
+    pub fn name(&self, address: SocketAddr) -> String {
+        let server = self.all.iter().find(|it| it.address == address);
+        server.expect("only found servers are sent to").authority.clone() + &self.path
     }
 
-    pub fn open(&self, index: usize, host: &Host) {
-        host.open_socket(index, &(self.all[index].authority.clone() + &self.path));
-    }
-
-    /// Closes idle sockets, and has the page ask for STUN wherever the `viewer` calls.
-    pub fn tick(&mut self, now: Instant, viewer: &Viewer, host: &Host) {
-        for (index, server) in self.all.iter_mut().enumerate() {
-            if server.socket.poll_close(now) {
-                host.close_socket(index);
-            }
-        }
+    /// Has the page ask for STUN wherever the `viewer` calls.
+    pub fn follow(&mut self, viewer: &Viewer, host: &Host) {
         let stun = [viewer.tracker(), viewer.next_tracker()];
         if self.stun.replace(stun) != Some(stun) {
             let [first, second] = stun.map(|it| self.find(it, viewer).unwrap_or(0));

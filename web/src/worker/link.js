@@ -17,7 +17,7 @@ export class Link {
   #isChannelOpen = false;
   #rtp;
   #readers = [];
-  #isOpen = false;
+  isOpen = false;
 
   /** `listener` has `open()`, `datagram(bytes, isByRtp, readArrival)` and `closed()`. */
   constructor(id, port, listener) {
@@ -33,6 +33,7 @@ export class Link {
       datagram: (bytes) => this.onChannelDatagram(bytes),
       closed: () => this.onClosed(),
     });
+    if (channel.readyState === "open") this.onChannelOpen();
   }
 
   takeGenerator(writable) {
@@ -92,8 +93,8 @@ export class Link {
   }
 
   #open() {
-    if (this.#isOpen) return;
-    this.#isOpen = true;
+    if (this.isOpen) return;
+    this.isOpen = true;
     this.#listener.open();
   }
 }

@@ -10,9 +10,12 @@ import { Opening } from "./opening.js";
 let member;
 let mirror;
 let opening;
+/** The calls for the member that have come before it, from the page's early cards. */
+const held = [];
+const tellMember = (...call) => (member ? member.take(...call) : held.push(call));
 
 const port = new Port(self, (method, ...details) =>
-  method in lifecycle ? lifecycle[method](...details) : member?.take(method, ...details),
+  method in lifecycle ? lifecycle[method](...details) : tellMember(method, ...details),
 );
 
 const lifecycle = {
@@ -36,6 +39,7 @@ const lifecycle = {
   join(options) {
     try {
       member = new Member(options, port, (tab) => opening.use({ Opener, tab }));
+      held.splice(0).forEach((call) => member.take(...call));
     } catch (problem) {
       // The core throws a string. Anything else is the browser's doing.
       port.call(typeof problem === "string" ? "badLink" : "failed", String(problem));
@@ -46,4 +50,4 @@ const lifecycle = {
 self.onmessageerror = () => port.call("failed", "the worker cannot take the core");
 
 self.onrtctransform = ({ transformer }) =>
-  member.tellLink(transformer.options.id, "takeTransformer", transformer);
+  tellMember("tellLink", transformer.options.id, "takeTransformer", transformer);

@@ -366,7 +366,6 @@ impl<S: Socket> WebRtc<S> {
                     }
                 }
                 Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.queue),
-                Step::AddSpare | Step::DropSpare => unreachable!("only a tab gathers"),
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
                 Step::Relay(to, _) if !is_tab(to) && !self.recent_peers.contains(to) => {}
                 Step::Relay(to, signal) => {

@@ -18,6 +18,11 @@ impl Viewer {
         self.host.trackers.next_tracker()
     }
 
+    /// Whether so many are joining that its tracker may take only one announcement from each.
+    pub fn is_in_rush(&self) -> bool {
+        self.host.trackers.is_rush
+    }
+
     /// Whether any server has given it the origin's time.
     pub fn has_reached_server(&self) -> bool {
         self.host.calendar.is_some()
@@ -50,6 +55,11 @@ impl Viewer {
     pub fn prefer_tracker(&mut self, now: Instant, tracker: SocketAddr) {
         self.host.trackers.choice.directory.prefer(tracker);
         self.choose_tracker(now);
+    }
+
+    /// Its page has asked that tracker for parents with this `token`, so the answer is the viewer's own.
+    pub fn take_over_join(&mut self, token: u64) {
+        self.current.take_over_join(token, &self.host);
     }
 
     /// `server` answers only by TCP. If the viewer has left it for its silence, it goes back.

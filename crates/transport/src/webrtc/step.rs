@@ -10,11 +10,6 @@ pub enum Step {
     /// Make a connection, as an answer if there is an offer, and say when it is
     /// [described](super::Signalling::on_described).
     Connect(SocketAddr, Option<Description>),
-    /// Make a connection ahead of need, so that it knows its public address when the next
-    /// [`Self::Connect`] takes it. The oldest is taken first.
-    AddSpare,
-    /// Close the oldest of those.
-    DropSpare,
     /// The peer has answered our offer.
     Answered(SocketAddr, Description),
     /// Close the connection.

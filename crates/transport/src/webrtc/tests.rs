@@ -1,4 +1,6 @@
 use std::collections::BTreeMap;
+mod posts;
+
 use std::net::SocketAddr;
 
 use proptest::prelude::*;
@@ -66,7 +68,6 @@ impl Trio {
                 self.signalling(at).on_described(now, peer, ours);
             }
             Step::Answered(_, answer) => self.ends.get_mut(&at).unwrap().1 = Some(answer),
-            Step::AddSpare | Step::DropSpare => {}
             Step::HangUp(_) => _ = self.ends.remove(&at),
             Step::Send(..) | Step::Relay(..) if self.losses > 0 => self.losses -= 1,
             Step::Send(to, it) | Step::Relay(to, it) => {
@@ -140,7 +141,7 @@ fn a_channel_outlasts_an_outage_but_not_a_long_disuse() {
 #[test]
 fn a_tab_does_not_wait_for_a_silent_channel_to_an_origin_that_may_have_restarted() {
     let (origin, request, mut now) = (crate::fixtures::address(1), &[4, 0], Instant::ZERO);
-    let mut tab = Signalling::in_tab(8, now);
+    let mut tab = Signalling::in_tab(8);
     tab.connect(now, origin, HELLO, Some(origin));
     tab.on_open(now, origin);
     assert!(tab.takes_channel(now, origin, request, None));
@@ -273,43 +274,6 @@ fn a_signal_is_passed_on_only_from_a_tab_or_to_one() {
     let native = ([203, 0, 113, 9], 7000).into();
     assert!(matches!(reaction(0, native, Leg::To(tab(1)), true), Some(Step::Relay(..))));
     assert_eq!(reaction(0, native, Leg::To(native), true), None);
-}
-
-#[test]
-fn a_tab_keeps_a_few_spare_connections_while_it_is_busy_and_none_once_it_is_not() {
-    let (mut signalling, mut spares) = (Signalling::in_tab(96, Instant::ZERO), 0);
-    for second in 0..90 {
-        let now = Instant::ZERO + TimeDelta::secs(second);
-        if second < 60 {
-            signalling.connect(now, tab(second as u8 + 1), HELLO, Some(tab(0)));
-        }
-        signalling.tick(now);
-        while let Some(step) = signalling.poll() {
-            match step {
-                Step::AddSpare => spares += 1,
-                Step::Connect(..) | Step::DropSpare => spares -= 1,
-                _ => {}
-            }
-            assert!((0..=16).contains(&spares));
-        }
-    }
-    assert_eq!(spares, 0);
-}
-
-#[test]
-fn a_tab_has_no_spares_while_trackers_refuse_it() {
-    let (mut signalling, mut spares) = (Signalling::in_tab(96, Instant::ZERO), 0);
-    let held = [false, false, true, false, true].map(|opens| {
-        match opens {
-            true => signalling.on_socket_open(Instant::ZERO, ([192, 0, 2, 1], 443).into()),
-            false => signalling.on_socket_closed(),
-        }
-        while let Some(step) = signalling.poll() {
-            spares += if step == Step::AddSpare { 1 } else { -1 };
-        }
-        spares
-    });
-    assert_eq!(held, [0, 0, 16, 16, 16]);
 }
 
 fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {

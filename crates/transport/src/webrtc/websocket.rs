@@ -3,6 +3,7 @@
 //! Opening one costs the tracker as much as all the rest of a join, so it is kept for as long as the
 //! tracker expects to hear more, and no longer. See `journal/96-one-websocket.md`.
 
+use super::back_off::{BackOff, PATIENCE};
 use super::is_signal;
 use crate::connection::unconnected_payload;
 use crate::wire::TrackerMessage;
@@ -14,16 +15,6 @@ pub const SOCKET_IDLE_TIMEOUT: TimeDelta = TimeDelta::secs(30);
 const LINGER: TimeDelta = TimeDelta::secs(3);
 /// The same after its last announcement, when only offers that are on their way are to come.
 const LAST_LINGER: TimeDelta = TimeDelta::millis(1_000);
-/// A socket that takes this long to open, or to bring a reply, is replaced. After an outage, TCP
-/// would back off for longer than a new one takes.
-const PATIENCE: TimeDelta = TimeDelta::secs(4);
-/// The mean time between attempts, for a tracker that refuses them.
-const RETRY: TimeDelta = TimeDelta::millis(500);
-/// The same after each failure of a caller that has never got in, since a busy tracker refuses
-/// newcomers. One that has got in before goes first, and may have a picture standing still. See journal 1080.
-const BACK_OFF: [TimeDelta; 3] = [TimeDelta::secs(1), TimeDelta::secs(4), TimeDelta::secs(16)];
-/// The longest of those waits, while the tracker may not have started yet. See journal 1153.
-const ABSENT_RETRY: TimeDelta = TimeDelta::millis(1_500);
 
 /// Whether a datagram may go by WebSocket: tracker messages and signals may, but nothing of a connection.
 pub fn may_go_by_http(datagram: &[u8]) -> bool {
@@ -68,20 +59,11 @@ enum State {
     Open { unanswered_since: Instant, needed_until: Instant },
 }
 
-/// From half of `mean` to one and a half times it. Callers' clocks differ in their last digits, so
-/// a hash of the time of an attempt spreads them as well as a random number would.
-fn jittered(mean: TimeDelta, attempted: Instant) -> TimeDelta {
-    let hash = blake3::hash(&attempted.as_micros().to_le_bytes());
-    mean.scaled(0.5 + f64::from(hash.as_bytes()[0]) / 256.0)
-}
-
 /// When a tab opens and closes its WebSocket to one tracker.
 pub struct TrackerSocket {
     state: State,
-    /// The mean wait after the latest attempt, should it fail.
-    retry: TimeDelta,
+    back_off: BackOff,
     linger: TimeDelta,
-    has_ever_opened: bool,
     /// The caller cannot tell a refusal from a closed port, and has had no other sign of the tracker.
     pub may_be_absent: bool,
 }
@@ -89,13 +71,7 @@ pub struct TrackerSocket {
 impl Default for TrackerSocket {
     fn default() -> Self {
         let state = State::Closed { next_attempt: Instant::LONG_AGO };
-        Self {
-            state,
-            retry: TimeDelta::ZERO,
-            linger: LINGER,
-            has_ever_opened: false,
-            may_be_absent: false,
-        }
+        Self { state, back_off: BackOff::default(), linger: LINGER, may_be_absent: false }
     }
 }
 
@@ -108,12 +84,7 @@ impl TrackerSocket {
     }
 
     fn attempt(&mut self, now: Instant) {
-        let longer = BACK_OFF.into_iter().find(|&wait| wait > self.retry).unwrap_or(self.retry);
-        self.retry = match (self.has_ever_opened, self.may_be_absent) {
-            (true, _) => RETRY,
-            (false, true) => longer.min(ABSENT_RETRY),
-            (false, false) => longer,
-        };
+        self.back_off.on_attempt(self.may_be_absent);
         self.state = State::Opening { attempted: now };
     }
 
@@ -127,9 +98,7 @@ impl TrackerSocket {
                 SocketAction::Wait
             }
             State::Open { .. } if is_leftover => SocketAction::Send,
-            State::Opening { attempted }
-                if now < *attempted + PATIENCE + jittered(self.retry - RETRY, *attempted) =>
-            {
+            State::Opening { attempted } if now < self.back_off.deadline(*attempted) => {
                 SocketAction::Wait
             }
             State::Open { unanswered_since, needed_until }
@@ -152,7 +121,8 @@ impl TrackerSocket {
     /// The driver now sends the secret, and calls [`Role::on_tracker_connected`](crate::Role::on_tracker_connected).
     pub fn on_open(&mut self, now: Instant) {
         self.state = State::Open { unanswered_since: Instant::NEVER, needed_until: now };
-        (self.linger, self.has_ever_opened) = (LINGER, true);
+        self.linger = LINGER;
+        self.back_off.on_open();
     }
 
     /// A datagram has come from the tracker.
@@ -170,13 +140,13 @@ impl TrackerSocket {
 
     /// Nothing listens on the tracker's port, so there is no load to spare it. A page cannot learn this.
     pub fn on_port_closed(&mut self, now: Instant) {
-        self.retry = RETRY;
+        self.back_off.on_port_closed();
         self.on_closed(now);
     }
 
     /// Whether this one or an earlier one has opened.
     pub fn has_ever_opened(&self) -> bool {
-        self.has_ever_opened
+        self.back_off.has_ever_opened
     }
 
     /// Whether it is yet to open.
@@ -188,7 +158,7 @@ impl TrackerSocket {
     pub fn on_closed(&mut self, now: Instant) {
         let next_attempt = match self.state {
             State::Closed { next_attempt } => next_attempt,
-            State::Opening { attempted } => attempted + jittered(self.retry, attempted),
+            State::Opening { attempted } => self.back_off.next_attempt(attempted),
             State::Open { .. } => now,
         };
         self.state = State::Closed { next_attempt };

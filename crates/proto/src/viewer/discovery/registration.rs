@@ -221,6 +221,11 @@ impl Registration {
         trackers.servers.iter().find(|it| self.token(it) == token).map(|it| it.address)
     }
 
+    /// Goes by this `token` at the current tracker.
+    pub fn use_token(&mut self, trackers: &TrackerClient, token: u64) {
+        self.entry(trackers, trackers.current()).token = token;
+    }
+
     /// Whether we were admitted for a cone NAT, and have since found that ours is a worse `nat`.
     pub fn is_provisional(&self, nat: Nat) -> bool {
         nat > self.admitted_as.max(Nat::Cone)

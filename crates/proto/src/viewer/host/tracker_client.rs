@@ -12,8 +12,8 @@ use crate::auth::{CredentialVerifier, Credentials};
 use crate::prefix::is_ipv6;
 use crate::viewer::config::ViewerConfig;
 use crate::wire::{
-    Headcount, ListVersion, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerList,
-    TrackerMessage,
+    AdmissionDecision, Headcount, ListVersion, PeerResponse, ProvenAddress, RequestHeader,
+    ScreenReport, TrackerList, TrackerMessage,
 };
 use crate::{Epoch, Instant, Manifest, Net, Profile, StreamKey, TimeDelta};
 
@@ -100,6 +100,8 @@ pub(in crate::viewer) struct TrackerClient {
     /// Requests go by TCP, so a late answer is not a lost one.
     pub is_reliable: bool,
     is_page: bool,
+    /// See [`PeerResponse::is_rush`]. It is the last that our tracker has said with a verdict.
+    pub is_rush: bool,
     pub credentials: Option<Box<Credentials>>,
     /// Goes with whatever is next sent to our tracker.
     pub screen: Option<ScreenReport>,
@@ -124,7 +126,8 @@ impl TrackerClient {
             calls_standby: false,
             ipv6_routes: Vec::new(),
             uses_standby: config.standby.map(|_| false),
-            is_reliable: false,
+            is_reliable: is_page,
+            is_rush: false,
             is_page,
             credentials: config.ticket.clone().map(credentials),
             screen: None,
@@ -279,6 +282,9 @@ impl TrackerClient {
     /// Takes our tracker's headcount, and the active origin's word on whether to call the passive one too.
     pub fn on_answer(&mut self, from: SocketAddr, answer: &PeerResponse) {
         if self.is_tracker(from) {
+            if answer.decision == AdmissionDecision::Admitted {
+                self.is_rush = answer.is_rush;
+            }
             self.headcount = answer.headcount.or(self.headcount).filter(|it| it.viewers > 0);
         }
         if self.is_origin(from) {
