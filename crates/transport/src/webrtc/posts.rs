@@ -294,9 +294,8 @@ impl Posts {
         datagram: &[u8],
         signalling: &mut Signalling,
     ) -> bool {
-        let payload =
-            unconnected_payload(datagram).filter(|it| TrackerMessage::is_introduction(it));
-        let Some(TrackerMessage::Introduction(it)) = payload.and_then(TrackerMessage::parse) else {
+        let message = unconnected_payload(datagram).and_then(TrackerMessage::parse);
+        let Some(TrackerMessage::Introduction(it)) = message else {
             return false;
         };
         let Introduction { is_parent, card, peer, theirs, .. } = *it;
