@@ -1,6 +1,6 @@
 //! A parent checks the pass of whoever connects. On a paid stream nobody is a child until then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use super::CredentialVerifier;
 use crate::wire::{Challenge, CredentialProof, Denial};
@@ -13,6 +13,7 @@ const PATIENCE: TimeDelta = TimeDelta::secs(2);
 /// them all.
 const MAX_WAITING: usize = 64;
 
+#[derive(Clone, Copy)]
 struct Authorized {
     expires_s: u64,
     relay: bool,
@@ -23,7 +24,8 @@ pub(crate) struct PeerAuthorizer {
     paid: bool,
     /// Connections that have shown no pass yet, oldest first, each with when it was accepted.
     waiting: VecDeque<(ConnectionId, Instant)>,
-    authorized: BTreeMap<ConnectionId, Authorized>,
+    /// By connection.
+    authorized: Vec<Option<Authorized>>,
     /// A pass has been refused as expired. Honest viewers show none that is, so our date may be wrong.
     pub doubts_date: bool,
 }
@@ -34,7 +36,7 @@ impl PeerAuthorizer {
             verifier,
             paid,
             waiting: VecDeque::new(),
-            authorized: BTreeMap::new(),
+            authorized: Vec::new(),
             doubts_date: false,
         }
     }
@@ -53,7 +55,7 @@ impl PeerAuthorizer {
         shown: &CredentialProof,
         net: &impl Net,
     ) -> bool {
-        if self.authorized.get(&conn).is_none_or(|it| it.expires_s < shown.pass.expires_s) {
+        if self.pass_of(conn).is_none_or(|it| it.expires_s < shown.pass.expires_s) {
             // The holder of a pass from when the stream was free would serve anyone.
             if self.paid && !shown.pass.paid {
                 return false;
@@ -64,9 +66,15 @@ impl PeerAuthorizer {
             }
             self.forget(conn);
             let peer = Authorized { expires_s: shown.pass.expires_s, relay: shown.pass.relay };
-            self.authorized.insert(conn, peer);
+            let index = usize::from(conn.0);
+            self.authorized.resize(self.authorized.len().max(index + 1), None);
+            self.authorized[index] = Some(peer);
         }
         true
+    }
+
+    fn pass_of(&self, conn: ConnectionId) -> Option<Authorized> {
+        *self.authorized.get(usize::from(conn.0))?
     }
 
     pub fn is_waiting(&self, conn: ConnectionId) -> bool {
@@ -79,12 +87,12 @@ impl PeerAuthorizer {
     }
 
     pub fn is_relay(&self, conn: ConnectionId) -> bool {
-        self.authorized.get(&conn).is_some_and(|peer| peer.relay)
+        self.pass_of(conn).is_some_and(|peer| peer.relay)
     }
 
     pub fn forget(&mut self, conn: ConnectionId) {
         self.waiting.retain(|&(waiting, _)| waiting != conn);
-        self.authorized.remove(&conn);
+        self.authorized.get_mut(usize::from(conn.0)).map(Option::take);
     }
 
     /// The connections to close: those that have waited too long, and those whose pass has run out.
@@ -94,7 +102,8 @@ impl PeerAuthorizer {
             .take_while(|&(index, &(_, since))| index < excess || now - since > PATIENCE)
             .map(|(_, &(conn, _))| conn);
         let unix_s = self.verifier.unix_s(now);
-        let expired = self.authorized.iter().filter(|(_, peer)| peer.expires_s <= unix_s);
-        idle.chain(expired.map(|(&conn, _)| conn)).collect()
+        let all = (0..self.authorized.len()).map(|index| ConnectionId(index as u16));
+        let has_expired = |&conn: &_| self.pass_of(conn).is_some_and(|it| it.expires_s <= unix_s);
+        idle.chain(all.filter(has_expired)).collect()
     }
 }

@@ -185,6 +185,13 @@ impl Message {
     pub fn sized(&mut self, write: impl FnOnce(&mut Self)) -> &mut Self {
         let start = self.u8(0).len;
         write(self);
+        self.put_length(start)
+    }
+
+    /// Puts the length of all from `start` on before it. One copy of this serves every extension in a player.
+    #[cfg_attr(target_family = "wasm", inline(never))]
+    #[cfg_attr(not(target_family = "wasm"), inline)]
+    fn put_length(&mut self, start: usize) -> &mut Self {
         let len = self.len - start;
         let [high, low] = (len as u16).to_be_bytes();
         if len < LONG_LENGTH.into() {
