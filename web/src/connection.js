@@ -27,7 +27,7 @@ export class Connection {
 
   /**
    * Makes our offer or answer, and resolves when only the wait for our addresses is left. The second
-   * argument has the details of the core's `Host.connect`. One that `isCard` offers even after answering.
+   * argument has the details of the core's `Host.connect`. A `card` offers even after answering.
    */
   describe(create, call, network) {
     if (this.#isClosed) return undefined;
@@ -37,16 +37,19 @@ export class Connection {
     return Promise.race([described, closed]);
   }
 
-  async #describe(create, { offer, gathers, streams, isCard }, { addresses, ice }) {
+  async #describe(create, { offer, gathers, streams, card }, { addresses, ice }) {
     const peer = (this.#peer = create());
     this.#addChannel();
     const asks = addresses.asksEach;
     const gathered = gathers && addresses.gather(peer, asks);
-    this.#ice = ice.watch(peer, () => this.#public);
+    // No answer shows that a card's peer is still there. Its silence is put down to our NAT only if we
+    // chose the call, and have reason to doubt that.
+    const blamesNat = () => !card || (card === "parent" && (asks || this.#public.length === 0));
+    this.#ice = ice.watch(peer, () => this.#public, blamesNat);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await describeLocally(peer);
-    if (isCard && offer) await describeLocally(peer);
+    if (card && offer) await describeLocally(peer);
     const send = (found) => {
       if (found) this.#public = addresses.of(found);
       const lines = this.#public.map(

@@ -54,10 +54,14 @@ export function compileCore() {
 /** The same for the small module that plays the opening. Without it, the first picture waits for the core. */
 export const compileOpening = () => (compilingOpening ??= readOpening().then(compileFrom));
 
-/** The worker's source is inside this script, so that it needs no file on the page's own site. */
-export function startWorker(workerUrl, signal) {
+/**
+ * The worker's source is inside this script, so that it needs no file on the page's own site.
+ * One that is `waiting` for it is used.
+ */
+export function startWorker(workerUrl, signal, waiting) {
   if (workerUrl) return new Worker(trusted("ScriptURL", workerUrl));
   const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
   signal.addEventListener("abort", () => URL.revokeObjectURL(url));
-  return new Worker(trusted("ScriptURL", url));
+  waiting?.postMessage(url);
+  return waiting ?? new Worker(trusted("ScriptURL", url));
 }

@@ -2,7 +2,6 @@
 // lease, and fetch the first video.
 // The origin's own page has a copy of this inside it, and so begins before any script has come.
 
-import { Addresses } from "./addresses.js";
 import { EarlyPosts } from "./early-posts.js";
 import { EDGE_OPTIONS, fetchObject, openConnection } from "./edge.js";
 import { OpeningFetch } from "./opening-fetch.js";
@@ -25,9 +24,12 @@ export class HeadStart {
   askedAt;
   /** With an edge, a quick start is nearly always granted. */
   expectsLease;
-  /** Whom to ask for STUN, if parents are wanted before the core has come. They are, if nothing else is likely to give a picture. */
-  earlyStun;
-  addresses = new Addresses();
+  hasTicket;
+  /**
+   * What the origin's own page has begun towards parents.
+   * @type {import("./early-join.js").EarlyJoin | undefined}
+   */
+  earlyJoin;
   /** The origin's list of trackers, once the edge has sent it, and a promise of that. The core verifies it. */
   trackerList;
   listFetched;
@@ -40,7 +42,7 @@ export class HeadStart {
     const authority = trackers[Math.floor(Math.random() * trackers.length)] ?? origin;
     this.isSeparate = authority !== origin;
     const [, edge] = /[?&]edge=(https?:[^&]+?)\/?(&|$)/.exec(link) ?? [];
-    const hasTicket = /[?&]ticket=/.test(link);
+    const hasTicket = (this.hasTicket = /[?&]ticket=/.test(link));
     const mayAsk = (edge || mayUseOrigin) && !lacksTicket(link);
     this.expectsLease = Boolean(edge && mayAsk);
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
@@ -55,9 +57,8 @@ export class HeadStart {
         datagram: (bytes) => opening.onDatagram(bytes),
       }));
       // A ticket must be exchanged for a pass first, which the worker does.
-      if (hasTicket) queueMicrotask(() => opening.begin(posts));
+      if (hasTicket) Promise.resolve(posts).then((it) => opening.begin(it));
       else posts.send("start");
-      if (!hasTicket && !edge) this.earlyStun = authority;
     }
     if (!edge) return;
     const list = fetchObject(`${edge}/trackers`, "", ...LIST_LIMITS, this.#aborter.signal);
@@ -78,6 +79,11 @@ export class HeadStart {
   close() {
     this.#aborter.abort();
     this.posts?.close();
-    this.addresses.stop();
+    this.dropEarlyJoin();
+  }
+
+  dropEarlyJoin() {
+    if (this.earlyJoin) Object.assign(this.earlyJoin, { isOver: true }).peers.close();
+    this.earlyJoin = undefined;
   }
 }

@@ -36,9 +36,9 @@ export class IceObserver {
 
   /**
    * Returns what a connection is to call as it goes through its steps. `addresses()` gives its
-   * public ones.
+   * public ones, and `blamesNat()` whether its failure would say anything of our NAT.
    */
-  watch(peer, addresses) {
+  watch(peer, addresses, blamesNat) {
     const ports = () => addresses().flatMap(({ host, port }) => (host.includes(":") ? [] : +port));
     /** The ports that the peer's checks came from before we could have sent it anything. */
     let unsolicited = [];
@@ -59,7 +59,7 @@ export class IceObserver {
         const isChecking = ["new", "checking", "failed"].includes(peer.iceConnectionState);
         if (!isChecking || performance.now() - answered <= CHECK_MS) return;
         this.#hasChecked ||= peer.iceConnectionState !== "new";
-        this.#report("failed");
+        if (blamesNat()) this.#report("failed");
       },
     };
   }

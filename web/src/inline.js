@@ -1,15 +1,17 @@
 // The build puts this inside index.html, where it runs before the player's script has come.
 
+import { EarlyJoin } from "./early-join.js";
 import { openConnection } from "./edge.js";
 import { HeadStart } from "./head-start.js";
 import { hasSimd } from "./simd.js";
+import { hasWebRtc } from "./support.js";
 import { withTicket } from "./ticket.js";
 
 const player = document.querySelector("swarmcast-player");
 const [link, ticket] = ["link", "ticket"].map((name) => player.getAttribute(name)?.trim());
 const whole = withTicket(link, ticket);
 const headStart = (window.swarmcastHeadStart = new HeadStart(whole, true));
-const { opening, expectsLease, earlyStun, addresses } = headStart;
+const { opening, expectsLease } = headStart;
 
 const add = (name, fields) =>
   document.head.append(Object.assign(document.createElement(name), fields));
@@ -30,6 +32,15 @@ opening.onNews = (event) => {
   if (event === "ts") add("link", { rel: "modulepreload", href: "swarmcast-ts.js" });
   if (event === "begin" && !expectsLease) preload("swarmcast-opening.wasm");
 };
-if (earlyStun && /^(share|take)$/.test(player.getAttribute("peers") ?? "share")) {
-  addresses.find({ iceServers: [{ urls: [`stun:${earlyStun}`] }] }).catch(() => {});
+const allowsPeers = /^(share|take)$/.test(player.getAttribute("peers") ?? "share");
+const hasOwnServers = ["stun", "worker-url"].some((name) => player.hasAttribute(name));
+// An engine that lacks `reportError` needs the player's polyfills.
+if (
+  allowsPeers &&
+  !hasOwnServers &&
+  !headStart.hasTicket &&
+  hasWebRtc() &&
+  "reportError" in window
+) {
+  headStart.earlyJoin = new EarlyJoin(headStart);
 }

@@ -29,6 +29,11 @@ async function askTime(tracker, nonce) {
 }
 
 export class OpeningFetch {
+  /**
+   * "off" or "all", if the tracker has said that the broadcaster has chosen one of those.
+   * @type {string | undefined}
+   */
+  rtpPolicy;
   #askedAt = performance.now();
   #fetches = 0;
   #servers;
@@ -63,6 +68,10 @@ export class OpeningFetch {
     this.#signal = signal;
   }
 
+  get hasBegun() {
+    return this.#listensUntil > 0;
+  }
+
   /**
    * The listener hears of "ts", "begin", and then the calls for the core's `Opener`, missed ones first.
    * @param {Listener} listener
@@ -78,9 +87,10 @@ export class OpeningFetch {
    * @param {Tracker} tracker
    */
   onText(json, tracker) {
-    const { paths, isTs, server, offset, mostBytes, timeoutMs } = JSON.parse(json);
+    const { paths, isTs, server, offset, mostBytes, timeoutMs, rtp } = JSON.parse(json);
+    this.rtpPolicy ??= rtp;
     if (isTs) this.#tell("ts");
-    if (!paths?.length || this.#listensUntil) return;
+    if (!paths?.length || this.hasBegun) return;
     this.begin(tracker);
     this.#leaseTold = new Promise((resolve) => (this.#onLeaseTold = resolve));
     for (const [nth, path] of paths.entries()) {

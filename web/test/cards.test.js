@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { answersIn } from "../src/early-join.js";
+import { answersIn } from "../src/early-cards.js";
 import { bytesOf, framed } from "../src/post.js";
 import { start } from "./rig/broadcast.js";
 import { open, until } from "./rig/browser.js";

@@ -9,7 +9,7 @@ import { KernelInternet } from "./rig/kernel-nat.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
 const [PRINTER, BYSTANDER] = ["192.168.1.99", "11.99.0.2"];
-/** A browser may always be told of such a name, so it shows that the attacker's candidates arrived. */
+/** A browser may always be told of such a name, so it shows that the attacker's offer arrived whole. */
 const BAIT = "1f4712db-ea17-4bcf-a596-105139dfd8bf.local";
 
 /** Runs in the attacker's page, and has its player send these hosts in place of its local candidates. */
@@ -36,19 +36,24 @@ function noteDescriptions() {
   };
 }
 
-/** What a browser in a home is told, once one in another home has offered it these `hosts`. */
+/** What a browser in a home is told, once one in another home has named these `hosts`, by card and by offer. */
 async function toldAfterPlanting(t, hosts) {
   const internet = await KernelInternet.start(new Stage(t).network, 0);
   const origin = await Origin.start(await internet.server(), loadClip(120), ["--page", DIST]);
-  const visit = async (script, argument) => {
+  const visit = async (...scripts) => {
     const profile = await newProfile(await launch(await internet.home("cone")));
-    await profile.addInitScript(script, argument);
+    for (const script of scripts) await profile.addInitScript(...script);
     return open(profile, `http://${origin.host.ip}:7350/`);
   };
-  const victim = await visit(noteDescriptions);
+  const victim = await visit([noteDescriptions]);
   await expectMotion(victim);
-  await visit(plantCandidates, [...hosts, BAIT]);
+  const plant = [[plantCandidates, [...hosts, BAIT]], ["localStorage['swarmcast-upload'] = 0"]];
 
+  const byCard = await visit(...plant);
+  await victim.waitForFunction(() => /setup:active/.test(window.told.answer));
+  await byCard.close();
+  // With no certificate to share, a browser makes no cards.
+  await visit(...plant, ["delete RTCPeerConnection.generateCertificate"]);
   await victim.waitForFunction((bait) => window.told.offer.includes(bait), BAIT);
   return victim.evaluate(() => window.told);
 }
@@ -56,7 +61,7 @@ async function toldAfterPlanting(t, hosts) {
 test("a peer elsewhere cannot have a browser send checks into its LAN, or offer a bystander's address", async (t) => {
   const { offer, answer } = await toldAfterPlanting(t, [PRINTER, BYSTANDER]);
   assert(!(offer + answer).includes(PRINTER));
-  assert(!offer.includes(BYSTANDER));
+  assert(!(offer + answer).includes(BYSTANDER));
 });
 
 // A tracker takes private addresses out by itself. It leaves names in, so only the browser refuses this.

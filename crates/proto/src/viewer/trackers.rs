@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use super::host::tracker_choice::Standing;
 use super::{State, Viewer};
-use crate::wire::{ServerName, TrackerList};
+use crate::wire::{ServerName, TimeNonce, TrackerList};
 use crate::{Instant, Net};
 
 impl Viewer {
@@ -60,6 +60,12 @@ impl Viewer {
     /// Its page has asked that tracker for parents with this `token`, so the answer is the viewer's own.
     pub fn take_over_join(&mut self, token: u64) {
         self.current.take_over_join(token, &self.host);
+    }
+
+    /// Its page `sent` a request for the time with this `nonce`. The answer came when it was `answered`,
+    /// and is about to be passed on.
+    pub fn take_over_time(&mut self, nonce: TimeNonce, sent: Instant, answered: Instant) {
+        self.host.clock.expect_kept(nonce, sent, answered);
     }
 
     /// `server` answers only by TCP. If the viewer has left it for its silence, it goes back.

@@ -87,15 +87,18 @@ impl Hand {
         self.cards.iter().any(|it| it.purpose == purpose && it.ready.is_none())
     }
 
-    pub fn show(&mut self, now: Instant, purpose: Purpose) -> Deck {
-        let mut deck = Deck { is_for_children: purpose == Purpose::Child, ..Deck::default() };
+    /// All that are ready for this `purpose` or, if the deck `is_continued`, those that are new.
+    pub fn show(&mut self, now: Instant, purpose: Purpose, is_continued: bool) -> Deck {
+        let mut deck =
+            Deck { is_for_children: purpose == Purpose::Child, is_continued, ..Deck::default() };
         for card in self.cards.iter_mut().filter(|it| it.purpose == purpose) {
             let Some((description, mapping)) = &card.ready else { continue };
             deck.changes_ports |= *mapping == Mapping::Changed;
             let is_asker = *mapping == Mapping::Changed && purpose == Purpose::Parent;
             card.expires = now + if is_asker { ASKER_LIFETIME } else { LIFETIME };
-            card.is_shown = true;
-            deck.cards.push(Card { number: card.number, description: description.clone() });
+            if !(std::mem::replace(&mut card.is_shown, true) && is_continued) {
+                deck.cards.push(Card { number: card.number, description: description.clone() });
+            }
         }
         deck
     }

@@ -21,8 +21,9 @@ const SOON: TimeDelta = TimeDelta::millis(200);
 const ANSWER_TIME: TimeDelta = TimeDelta::millis(1_500);
 /// A tracker takes this many lanes off a parent's room each time that it names it.
 const LANES_A_CHILD: usize = 3;
-/// Outside a rush, children come so seldom that each card can be replaced when it has been dealt.
-const FEW_CARDS: usize = 4;
+/// Outside a rush, a parent listens, and replaces each card that is dealt. It is often named this
+/// many times at once when it first offers room.
+const FEW_CARDS: usize = 12;
 /// So many datagrams and bytes may wait for one tracker. With their decks, they fit a [`Post`].
 const MOST_WAITING: (usize, usize) = (32, 4_000);
 
@@ -170,6 +171,8 @@ pub struct Posts {
     has_had_reply: bool,
     /// A card for a child has been dealt, and is to be replaced if we go on listening.
     has_lost_card: bool,
+    /// How many of those our last announcement called for.
+    child_cards: usize,
 }
 
 impl Posts {
@@ -269,7 +272,8 @@ impl Posts {
             self.steps.push_back(PostStep::Connected(line.tracker));
         }
         line.back_off.on_open();
-        self.has_had_reply = true;
+        // The page may not have asked for the time.
+        self.has_had_reply |= id > 0;
         Some(line.tracker)
     }
 
@@ -352,11 +356,14 @@ impl Posts {
             let wanted = request.peers.min(if is_quiet { FEW_CARDS } else { usize::MAX });
             if situation.shows(request.purpose, line.tracker) {
                 self.hand.fill(now, (request.purpose, wanted), &mut self.steps);
+                if request.purpose == Purpose::Child {
+                    self.child_cards = wanted;
+                }
             }
             request.has_ordered_cards = true;
         }
         if line.tops_up(now, situation) && std::mem::take(&mut self.has_lost_card) {
-            self.hand.fill(now, (Purpose::Child, FEW_CARDS), &mut self.steps);
+            self.hand.fill(now, (Purpose::Child, self.child_cards), &mut self.steps);
         }
     }
 
@@ -377,7 +384,8 @@ impl Posts {
         let mut request = line.requests.remove(place);
         let mut datagrams = Vec::new();
         if situation.shows(request.purpose, line.tracker) {
-            datagrams = datagrams_of(self.hand.show(now, request.purpose), situation.signalling);
+            datagrams =
+                datagrams_of(self.hand.show(now, request.purpose, false), situation.signalling);
         }
         datagrams.push(std::mem::take(&mut request.datagram));
         Some((request, datagrams))
@@ -401,7 +409,8 @@ impl Posts {
             if !line.listens(now) || is_busy || !line.flights.is_empty() {
                 return;
             }
-            let deck = line.tops_up(now, situation).then(|| self.hand.show(now, Purpose::Child));
+            let deck =
+                line.tops_up(now, situation).then(|| self.hand.show(now, Purpose::Child, true));
             if let Some(deck) = deck.filter(|it| !it.cards.is_empty()) {
                 datagrams_of(deck, situation.signalling)
                     .iter()

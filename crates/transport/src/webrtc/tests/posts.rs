@@ -147,10 +147,11 @@ fn a_parent_listens_until_its_next_announcement_and_replaces_each_card_that_is_d
     let mut page = Page::new();
     let offer = page.send(&[announce(40)]).unwrap();
     let listening = page.reply(&offer, &[response(AnnounceAck, 10)]).unwrap();
-    assert_eq!((listening.hold.as_millis(), listening.numbers()), (9_900, vec![0, 1, 2, 3]));
+    assert_eq!((listening.hold.as_millis(), listening.numbers()), (9_900, vec![]));
     assert!(page.wait(4_000).is_none());
     let again = page.reply(&listening, &[introduce(false, 0, tab(1))]).unwrap();
-    assert_eq!((again.hold.as_millis(), again.numbers()), (5_900, vec![1, 2, 3, 4]));
+    assert_eq!((again.hold.as_millis(), again.numbers()), (5_900, vec![12]));
+    assert!(again.decks[0].is_continued);
 
     let overtaking = page.send(&[time()]).unwrap();
     assert!(page.send(&[time()]).is_none() && page.reply(&again, &[]).is_none());
