@@ -15,6 +15,7 @@ export class Connection {
   #relayed;
   #isClosed = false;
   #isAnswered = false;
+  #isParentsCard = false;
   #onDescribed;
   /** Resolves to our SDP, or to nothing if there will be none. */
   described = new Promise((resolve) => (this.#onDescribed = resolve));
@@ -44,7 +45,8 @@ export class Connection {
     const gathered = gathers && addresses.gather(peer, asks);
     // No answer shows that a card's peer is still there. Its silence is put down to our NAT only if we
     // chose the call, and have reason to doubt that.
-    const blamesNat = () => !card || (card === "parent" && (asks || this.#public.length === 0));
+    this.#isParentsCard = card === "parent";
+    const blamesNat = () => !card || (this.#isParentsCard && (asks || this.#public.length === 0));
     this.#ice = ice.watch(peer, () => this.#public, blamesNat);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
@@ -94,13 +96,10 @@ export class Connection {
   accept(answer, streams) {
     if (this.#isAnswered) return;
     this.#isAnswered = true;
-    const apply = () =>
-      this.#tracks?.takeAnswer(answer, streams) ??
-      this.#peer.setRemoteDescription({ type: "answer", sdp: answer });
-    this.#ice
-      ?.beforeAnswer()
-      .then(apply)
-      .catch(() => this.#tell("onClosed"));
+    const apply = (sdp) =>
+      this.#tracks?.takeAnswer(sdp, streams) ??
+      this.#peer.setRemoteDescription({ type: "answer", sdp });
+    this.#ice?.answer(answer, apply, this.#isParentsCard).catch(() => this.#tell("onClosed"));
   }
 
   setRunning(track, isRunning) {

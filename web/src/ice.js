@@ -2,6 +2,9 @@
 
 /** Checks that have gone unanswered for this long have failed. */
 const CHECK_MS = 2000;
+/** A parent's first checks have come by now, if our NAT lets them in. */
+const FILTER_TEST_MS = 250;
+const IPV4_CANDIDATE = /^a=(candidate:.* [\d.]+ )(\d+)( typ host)/gm;
 /** Statistics are dear to read, and this many connections are enough to tell. */
 const INSPECTED_CONNECTIONS = 16;
 
@@ -22,6 +25,8 @@ async function candidatePairs(peer) {
 export class IceObserver {
   #report;
   #inspected = 0;
+  /** The connection that is testing our NAT's filter, or has done so. */
+  #tester;
   /** Whether any answered connection has begun its checks. It is undefined until one has had time to. */
   #hasChecked;
 
@@ -45,17 +50,35 @@ export class IceObserver {
     let answered = Infinity;
     // Without an address from a server, there is nothing to compare a peer's with.
     const isInspected = () => ports().length > 0 && this.#inspected < INSPECTED_CONNECTIONS;
+    const noteUnsolicited = async () => {
+      const remotes = (await candidatePairs(peer)).map(({ remote }) => remote);
+      unsolicited = remotes.filter((it) => it?.candidateType === "prflx").map((it) => it.port);
+    };
     return {
-      beforeAnswer: async () => {
-        if (isInspected())
-          unsolicited = (await candidatePairs(peer)).map(({ remote }) => remote?.port);
+      /** Has the peer's description taken by `apply`. It `isParentsCard` if the two were told at once. */
+      answer: async (sdp, apply, isParentsCard) => {
+        if (isInspected()) await noteUnsolicited();
         answered = performance.now();
+        // A native node sends no checks.
+        if (!isParentsCard || !isInspected() || this.#tester || /ice-lite/.test(sdp))
+          return apply(sdp);
+        // We first call the wrong port, as we would that of a peer behind a symmetric NAT.
+        this.#tester = peer;
+        const real = sdp.match(IPV4_CANDIDATE) ?? [];
+        await apply(
+          sdp.replace(IPV4_CANDIDATE, (_, head, port, tail) => `a=${head}${port ^ 1}${tail}`),
+        );
+        await new Promise((resolve) => setTimeout(resolve, FILTER_TEST_MS));
+        await noteUnsolicited();
+        for (const line of real)
+          await peer.addIceCandidate({ candidate: line.slice(2), sdpMLineIndex: 0 });
       },
       opened: () => {
         [answered, this.#hasChecked] = [Infinity, true];
         if (isInspected()) this.#inspect(peer, ports(), unsolicited).catch(() => {});
       },
       closing: () => {
+        if (this.#tester === peer && answered < Infinity) this.#tester = undefined;
         const isChecking = ["new", "checking", "failed"].includes(peer.iceConnectionState);
         if (!isChecking || performance.now() - answered <= CHECK_MS) return;
         this.#hasChecked ||= peer.iceConnectionState !== "new";
