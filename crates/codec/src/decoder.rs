@@ -98,17 +98,16 @@ impl Decoder {
 
     /// Keeps, in order, the rows whose bits are set in `rows`. Bit 0 is the first row.
     pub fn retain(&mut self, rows: u32) {
-        let (rank, len) = (self.rank(), self.shape.block_len());
-        let (_, coefficients, payloads) = self.parts_mut();
-        let mut kept = 0;
-        for row in (0..rank).filter(|row| rows >> row & 1 == 1) {
-            coefficients[kept] = coefficients[row];
-            payloads.copy_within(row * len..(row + 1) * len, kept * len);
-            kept += 1;
+        let is_kept = |row: &usize| rows >> row & 1 == 1;
+        if (0..self.rank()).all(|row| is_kept(&row)) {
+            return;
         }
-        if kept < rank {
-            self.reset(self.shape);
-            Kernel::best().run(Readmit { decoder: self, rows: kept });
+        // This is rare, and a second copy of the elimination would add kilobytes to the player's download.
+        let before = self.clone();
+        self.reset(self.shape);
+        for (coefficients, payload) in (0..before.rank()).filter(is_kept).map(|it| before.row(it)) {
+            let innovative = self.absorb(coefficients, payload);
+            assert!(innovative, "a subset of independent rows is independent");
         }
     }
 
@@ -183,25 +182,6 @@ impl Task for Absorb<'_> {
         coefficients[row] = vector;
         copy_usually::<WORD>(self.payload, &mut payloads[row * len..][..len]);
         self.decoder.admit(simd.tiles(), &vector)
-    }
-}
-
-/// Rebuilds the echelon form of an emptied decoder from its first stored rows.
-struct Readmit<'a> {
-    decoder: &'a mut Decoder,
-    rows: usize,
-}
-
-impl Task for Readmit<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run(self, simd: impl Simd) {
-        for row in 0..self.rows {
-            let vector = self.decoder.parts_mut().1[row];
-            let innovative = self.decoder.admit(simd.tiles(), &vector);
-            assert!(innovative, "a subset of independent rows is independent");
-        }
     }
 }
 
