@@ -21,16 +21,22 @@ const STUN_REQUESTS = 6;
 /** By then a connection that keeps its STUN server has asked again. */
 const KEEPALIVE_MS = 12_000;
 
-const [TRACKER_MESSAGE, SIGNAL] = [4, 15];
+const [TRACKER_MESSAGE, SIGNAL, FIRST_OF_TEXT] = [4, 15, 32];
+const [DECK, FOR_CHILDREN, CARD_COUNT_AT] = [45, 0x80, 35];
 const TRACKER_MESSAGES = { 0: "time request", 2: "peer request", 3: "announcement", 12: "lease" };
 const SIGNALS = { 0: "offer to the origin", 2: "offer", 3: "answer" };
-/** Whether these are sent depends on chance or on speed. The script never calls the origin for video. */
-const OCCASIONAL = ["lease", "answer", "offer to the origin"];
+/** The script never calls the origin for video. */
+const FOR_VIDEO = ["lease", "offer to the origin"];
+/** Whether these are sent depends on chance or on speed. */
+const OCCASIONAL = [...FOR_VIDEO, "peer request", "offer", "answer"];
 /** The one request that the script leaves out. */
 const VIDEO = "GET /edge/OBJECT";
 
 function kindOf(message) {
-  if (message.length === 16) return "secret";
+  if (message[0] >= FIRST_OF_TEXT) return "text";
+  if (message[0] === TRACKER_MESSAGE && message[1] === DECK) {
+    return message[2] & FOR_CHILDREN ? "deck for children" : "deck for parents";
+  }
   const names = { [TRACKER_MESSAGE]: TRACKER_MESSAGES, [SIGNAL]: SIGNALS }[message[0]];
   return names?.[message[1]] ?? `${message[0]}.${message[1]}`;
 }
@@ -51,7 +57,7 @@ class Traffic {
   /** By port, when each of its STUN requests left. */
   #stun = new Map();
 
-  static async tap(host, address, origin, pem) {
+  static async tap(host, address, origin, pem, isRush) {
     const traffic = Object.assign(new Traffic(), { host, origin });
     // Of its UDP only STUN requests reach the origin, since few of a crowd get their video there.
     await sh(
@@ -65,7 +71,8 @@ class Traffic {
           ip daddr ${origin.ip} ip protocol udp ip length != ${STUN_REQUEST_BYTES} drop; }
       }'`,
     );
-    const tap = host.spawn(process.execPath, [here("tls-tap.js"), pem, 7351, origin.ip, 7352]);
+    const options = [pem, 7351, origin.ip, 7352, ...(isRush ? ["rush"] : [])];
+    const tap = host.spawn(process.execPath, [here("tls-tap.js"), ...options]);
     const lines = createInterface(tap.stdout);
     await once(lines, "line");
     lines.on("line", (line) => traffic.#lines.push(JSON.parse(line)));
@@ -74,28 +81,40 @@ class Traffic {
   }
 
   get requests() {
-    const all = this.#lines.flatMap((it) => it.request?.replace(/=[\d,]+$/, "=SECRET") ?? []);
+    const all = this.#lines.flatMap((it) => it.request ?? []);
     return [...new Set(all.map((it) => (it.startsWith("GET /edge/") ? VIDEO : it)))].sort();
   }
 
-  /** Every text message, in order. */
+  /** Every word of the page's own. */
   get texts() {
-    return this.#lines.flatMap((it) => it.text?.replace(/\d+(,\d+){15}$/, "NONCE") ?? []);
+    return this.messages("text").map((it) => `${Buffer.from(it)}`.replace(/ \d+(,\d+){15}$/, ""));
   }
 
   get kinds() {
-    const all = new Set(this.#lines.flatMap((it) => (it.message ? kindOf(it.message) : [])));
+    const all = new Set(this.#posts.flatMap((it) => it.parts.map(kindOf)));
     return [...all].filter((kind) => !OCCASIONAL.includes(kind)).sort();
   }
 
-  messages(kind) {
-    return this.#lines.map((it) => it.message).filter((it) => it && kindOf(it) === kind);
+  get #posts() {
+    return this.#lines.filter((it) => it.request?.startsWith("POST"));
   }
 
-  /** Native parents have addresses of seven bytes. */
-  get parentsCalled() {
-    const native = this.messages("offer").filter((it) => it[2] === 4);
-    return new Set(native.map((it) => it.slice(2, 9).join())).size;
+  messages(kind) {
+    return this.#posts.flatMap((it) => it.parts).filter((it) => kindOf(it) === kind);
+  }
+
+  /** Those up to its first announcement, but for any that only seek video from the origin. */
+  get postsOfJoin() {
+    const announces = (post) => post.parts.some((it) => kindOf(it) === "announcement");
+    const all = this.#posts.slice(0, this.#posts.findIndex(announces) + 1);
+    return all.filter((post) => post.parts.some((it) => !FOR_VIDEO.includes(kindOf(it))));
+  }
+
+  /** The cards in the first POST that has this `kind` of deck. */
+  cards(kind) {
+    const decksIn = (post) => post.parts.filter((it) => kindOf(it) === kind);
+    const decks = this.#posts.map(decksIn).find((it) => it.length > 0);
+    return decks.reduce((sum, deck) => sum + deck[CARD_COUNT_AT], 0);
   }
 
   /** For each port that has asked so many `times`, when it did. */
@@ -121,8 +140,7 @@ class Traffic {
 
   /** Waits until it has joined. */
   async join() {
-    const hasJoined = () => this.parentsCalled >= 8 && this.messages("announcement").length > 0;
-    await waitFor("a join", hasJoined);
+    await waitFor("a join", () => this.messages("announcement").length > 0);
     this.portsAtJoin = (await this.stunPorts()).length;
   }
 
@@ -138,7 +156,7 @@ class Traffic {
 }
 
 /** Has one of each join, and compares what they have asked by then. */
-async function joinBoth(t, { changesPorts }) {
+async function joinBoth(t, { changesPorts, isRush }) {
   const stage = new Stage(t);
   const [host, crowd, profile] = [await stage.host(), await stage.host(), await stage.profile()];
   const plan = `${scratchFolder(stage.network)}/plan`;
@@ -157,15 +175,19 @@ async function joinBoth(t, { changesPorts }) {
   );
 
   await sh(crowd, `ip route add local ${CROWD} dev lo`);
-  const real = await Traffic.tap(profile.host, profile.host.ip, host, pem);
-  const script = await Traffic.tap(crowd, FIRST_OF_CROWD, host, pem);
+  const real = await Traffic.tap(profile.host, profile.host.ip, host, pem, isRush);
+  const script = await Traffic.tap(crowd, FIRST_OF_CROWD, host, pem, isRush);
   if (changesPorts) await real.changePorts();
   storm(crowd, "part", plan, "crowd-0", startSoon());
   await open(profile, `https://${host.ip}:7350/`);
   await Promise.all([real.join(), script.join()]);
 
-  assert.deepEqual([...script.requests, VIDEO].sort(), real.requests);
-  assert.deepEqual(script.texts, real.texts);
+  for (const [who, { postsOfJoin }] of Object.entries({ script, real })) {
+    t.diagnostic(`${who}: ${postsOfJoin.map((it) => `[${it.parts.map(kindOf)}]`).join(" ")}`);
+  }
+  const isNotVideo = (request) => request !== VIDEO;
+  assert.deepEqual(script.requests, real.requests.filter(isNotVideo));
+  assert.deepEqual(script.texts.sort(), real.texts.sort());
   assert.deepEqual(script.kinds, real.kinds);
   const expectAlike = async (what, slack, of) => {
     const [scripted, chromium] = [await of(script), await of(real)];
@@ -174,20 +196,29 @@ async function joinBoth(t, { changesPorts }) {
     assert(Math.abs(scripted - chromium) <= slack, both);
   };
   for (const kind of real.kinds) {
-    await expectAlike(`bytes in the first ${kind}`, 20, (it) => it.messages(kind)[0].length);
+    const bytes = ([first]) => first.length / (kind.startsWith("deck") ? first[CARD_COUNT_AT] : 1);
+    const what = `bytes in the first ${kind}, or in each of its cards`;
+    await expectAlike(what, kind.startsWith("deck") ? 10 : 20, (it) => bytes(it.messages(kind)));
   }
-  await expectAlike("parents called", 5, (it) => it.parentsCalled);
+  for (const kind of ["deck for parents", "deck for children"]) {
+    await expectAlike(`cards in the first ${kind}`, 0, (it) => it.cards(kind));
+  }
+  await expectAlike("offers", 5, (it) => it.messages("offer").length);
+  const connections = (it) => new Set(it.postsOfJoin.map(({ port }) => port)).size;
+  await expectAlike("connections with POSTs", 2, connections);
+  await expectAlike("POSTs", 2, (it) => it.postsOfJoin.length);
+  await expectAlike("bytes in a POST's head", 60, (it) => it.postsOfJoin[0].headBytes);
   return { both: [real, script], expectAlike };
 }
 
 test("a scripted browser asks of the origin what Chromium does", async (t) => {
-  const { expectAlike } = await joinBoth(t, { changesPorts: false });
+  const { expectAlike } = await joinBoth(t, { changesPorts: false, isRush: true });
   await sleep(KEEPALIVE_MS);
   await expectAlike("STUN requests", 2, async (it) => (await it.stunPorts()).flat().length);
 });
 
-test("behind a NAT that changes ports, it asks for STUN as often as Chromium does", async (t) => {
-  const { both, expectAlike } = await joinBoth(t, { changesPorts: true });
+test("so does one that is granted a quick start, behind a NAT that changes ports", async (t) => {
+  const { both, expectAlike } = await joinBoth(t, { changesPorts: true, isRush: false });
   await Promise.all(both.map((it) => it.repeat()));
   await expectAlike("ports that ask for STUN", 8, (it) => it.portsAtJoin);
   for (let nth = 0; nth + 1 < STUN_REQUESTS; nth++) {

@@ -3,8 +3,11 @@
 //! One connection to nobody, the *finder*, asks. If the NAT has kept its port, every other connection's
 //! address follows from the answer. If not, each of them must ask.
 
+use swarmcast_proto::webrtc::Mapping;
 use swarmcast_proto::{Instant, TimeDelta};
 
+/// Chromium describes connections one after another, and each takes about this long.
+pub const DESCRIBING_TIME: TimeDelta = TimeDelta::millis(10);
 /// If no server has answered by then, a page makes do with its local address.
 pub const GATHERING_TIME: TimeDelta = TimeDelta::secs(1);
 const FINDER_LIFE: TimeDelta = TimeDelta::secs(2);
@@ -12,15 +15,6 @@ const FINDER_LIFE: TimeDelta = TimeDelta::secs(2);
 const DOUBT_TIME: TimeDelta = TimeDelta::secs(30);
 /// An older answer is still used, but the next connection has it checked.
 const FRESH_TIME: TimeDelta = TimeDelta::secs(60);
-
-/// How a new connection comes by its public address.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Source {
-    /// The finder has had no answer.
-    Unknown,
-    Inferred,
-    Asked,
-}
 
 pub struct AddressSearch {
     /// What the NAT does, which the page learns only from an answer.
@@ -36,11 +30,12 @@ impl AddressSearch {
         Self { changes_ports, answered: None, finder: None, doubt_ends: Instant::LONG_AGO }
     }
 
-    pub fn source(&self) -> Source {
+    /// What the page knows of its NAT.
+    pub fn mapping(&self) -> Mapping {
         match (self.answered, self.changes_ports) {
-            (None, _) => Source::Unknown,
-            (Some(_), false) => Source::Inferred,
-            (Some(_), true) => Source::Asked,
+            (None, _) => Mapping::Unknown,
+            (Some(_), false) => Mapping::Kept,
+            (Some(_), true) => Mapping::Changed,
         }
     }
 
@@ -71,6 +66,10 @@ impl AddressSearch {
     /// Until when a second server is asked too.
     pub fn doubt_ends(&self) -> Instant {
         self.doubt_ends
+    }
+
+    pub fn is_finding(&self) -> bool {
+        self.finder.is_some()
     }
 
     /// Until when new connections wait for the finder.

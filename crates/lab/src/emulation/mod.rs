@@ -133,6 +133,7 @@ fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
         ("cores", scenario.origin.cores.is_some()),
         ("frames", scenario.stream.frames.is_some()),
         ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),
+        ("changed_ports", any_group(|group| group.changed_ports > 0.0)),
         ("ipv6", any_group(|group| group.ipv6 > 0.0)),
         ("lan", any_group(|group| group.lan)),
         ("tcp_up", any_group(|group| group.tcp_up > 0.0)),

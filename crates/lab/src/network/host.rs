@@ -8,6 +8,9 @@ use crate::scenario::{Nat, Scenario};
 const TRACKER_LINK: Rate = Rate::kbps(100_000);
 const TRACKER_BUFFER: TimeDelta = TimeDelta::millis(50);
 
+/// Its multiples fall evenly, and not in step with any other share.
+const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+
 /// Numbers the hosts: the origin, then the separate trackers, then the viewers, the standby and the edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct HostId(pub u32);
@@ -62,6 +65,8 @@ pub struct Host {
     pub extra_loss: f64,
     /// What stands between it and the network.
     pub nat: Nat,
+    /// That gives its sockets other ports, so that each of a browser's connections must ask for STUN.
+    pub changes_ports: bool,
     /// Whether it has IPv6 as well as IPv4.
     pub has_ipv6: bool,
     /// How wrong its clock is.
@@ -96,6 +101,7 @@ fn server(kind: HostKind, region: usize) -> Host {
         cross_traffic: 0.0,
         extra_loss: 0.0,
         nat: Nat::None,
+        changes_ports: false,
         has_ipv6: true,
         clock_error: TimeDelta::ZERO,
     }
@@ -119,6 +125,8 @@ fn viewer(scenario: &Scenario, group: usize, member: usize, mut rng: Rng) -> Hos
         cross_traffic: ranges.cross_traffic,
         extra_loss: ranges.extra_loss,
         nat: ranges.nat,
+        changes_ports: ranges.nat == Nat::Symmetric
+            || (member as f64 * GOLDEN_RATIO).fract() < ranges.changed_ports,
         has_ipv6: with_ipv6_among(member + 1) > with_ipv6_among(member),
         clock_error: rng.span(ranges.clock_error),
     }

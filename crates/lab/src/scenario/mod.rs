@@ -168,6 +168,8 @@ pub struct Group {
     pub regions: Vec<f64>,
     /// What stands between a viewer and the network.
     pub nat: Nat,
+    /// The share of the group whose NAT changes ports. A symmetric one always does.
+    pub changed_ports: f64,
     /// The share of the group that also has IPv6, behind a stateful firewall.
     pub ipv6: f64,
     /// How many viewers share one public IPv4 address.

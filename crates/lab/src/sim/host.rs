@@ -453,11 +453,11 @@ impl<'w> SimHost<'w> {
     fn wrap(&mut self, now: Instant, cause: Option<SocketAddr>, context: &mut Context<'_, 'w>) {
         let Some(webrtc) = &mut self.webrtc else { return };
         if let Some(program) = &mut self.program
-            && let Some(trackers) = program.trackers()
+            && let Some(choice) = program.tracker_choice()
         {
-            webrtc.use_stun(trackers, context.world);
+            webrtc.follow(now, choice, context.world);
             if program.poll_head_start(now) {
-                webrtc.open_socket(now, trackers[0]);
+                webrtc.preconnect(now, choice.trackers[0]);
             }
         }
         let (port, outbox) = context.port(now, &mut self.link, self.class);
@@ -473,6 +473,10 @@ impl<'w> SimHost<'w> {
                 .for_each(|it| webrtc.set_stranger_budget(now, it));
             webrtc.path_events().for_each(|event| program.on_path_event(event));
             webrtc.opened_links().for_each(|(peer, carrier)| program.on_link(peer, carrier));
+            for tracker in webrtc.connected() {
+                program.on_tracker_connected(now, tracker);
+                self.timer = now;
+            }
         }
     }
 }

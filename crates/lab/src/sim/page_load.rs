@@ -19,7 +19,7 @@ const PEER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIF
 /// When the parts of a page have come.
 #[derive(Clone, Copy)]
 pub struct PageLoad {
-    /// The HTML has a script of its own, which opens the WebSocket to the origin.
+    /// The HTML has a script of its own, which connects to a tracker.
     pub html: Instant,
     pub core: Instant,
 }

@@ -9,7 +9,7 @@ use super::https::Https;
 use super::machine::Machine;
 use super::program::SentBytes;
 use super::routing::Outgoing;
-use super::tunnel::{Arrival, Tunnel, Wire};
+use super::tunnel::{Arrival, TrackerChoice, Tunnel, Wire};
 use crate::metrics::Metrics;
 use crate::network::{AccessLink, HostId, HostKind, Protocol, Sent, World};
 
@@ -119,7 +119,7 @@ impl WebRtc {
         self.meter.machine.as_deref_mut()
     }
 
-    /// Charges its machine for the messages on its WebSockets, and on the server's `other` listeners.
+    /// Charges its machine for the messages to and from viewers, and on the server's `other` listeners.
     /// Says when that machine next has a packet to be read.
     #[inline]
     pub fn charge_messages(&mut self, now: Instant, other: [Option<&Https>; 2]) -> Instant {
@@ -151,13 +151,19 @@ impl WebRtc {
         self.tunnel.poll_datagram(now)
     }
 
-    /// See [`Tunnel::open_socket`].
-    pub fn open_socket(&mut self, now: Instant, tracker: SocketAddr) {
-        self.tunnel.open_socket(now, tracker);
+    /// See [`Tunnel::preconnect`].
+    pub fn preconnect(&mut self, now: Instant, tracker: SocketAddr) {
+        self.tunnel.preconnect(now, tracker);
     }
 
-    pub fn use_stun(&mut self, servers: [SocketAddr; 2], world: &World) {
-        self.tunnel.use_stun(servers, world);
+    /// See [`Tunnel::connected`].
+    pub fn connected(&mut self) -> impl Iterator<Item = SocketAddr> {
+        self.tunnel.connected()
+    }
+
+    /// See [`Tunnel::follow`].
+    pub fn follow(&mut self, now: Instant, choice: TrackerChoice, world: &World) {
+        self.tunnel.follow(now, choice, world);
     }
 
     /// See [`Program::stranger_budget`](super::program::Program::stranger_budget).

@@ -7,6 +7,7 @@ use swarmcast_proto::edge::{Fetch, ObjectStore, Response};
 use swarmcast_proto::{Carrier, Instant, PathEvent, Rate, Sample, SwarmStats, ViewerStats};
 
 use super::page_load::PageLoad;
+use super::tunnel::TrackerChoice;
 use crate::metrics::{Ledger, Metrics};
 use crate::network::{Change, HostId, Rng};
 
@@ -42,20 +43,20 @@ pub trait Program: Send {
     /// Something was done to its host. This is for the record: the node must not find out.
     fn on_change(&mut self, _now: Instant, _change: Change, _outputs: &mut Outputs<'_>) {}
 
-    /// Whether a page that is still loading now opens its WebSocket to the origin.
+    /// Whether a page that is still loading now connects to a tracker.
     fn poll_head_start(&mut self, _now: Instant) -> bool {
         false
     }
 
-    /// The tracker that a viewer calls, and the one that it would call next.
-    fn trackers(&self) -> Option<[SocketAddr; 2]> {
+    /// Only a viewer has one.
+    fn tracker_choice(&self) -> Option<TrackerChoice> {
         None
     }
 
     /// The origin is serving its page, and these are the times of the parts that have come just now.
     fn on_page(&mut self, _page: PageLoad) {}
 
-    /// A tab's WebSocket to `tracker` has opened.
+    /// A viewer's connection to `tracker` has opened.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
 
     /// In a world with tabs, this is what leaves the host, rather than what was in the outbox.

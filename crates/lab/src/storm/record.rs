@@ -110,9 +110,13 @@ pub enum Count {
     ToldToComeBack,
     SocketsTried,
     SocketsOpened,
-    MessagesSent,
-    MessagesReceived,
+    Posts,
+    PostsFailed,
     SignalsSent,
+    /// Cards that were paired with a parent's.
+    ParentsDealt,
+    /// Those paired with a child's. A parent that never hears of its child is missing here.
+    ChildrenDealt,
     PeerConnections,
     StunRequests,
     StunAnswers,

@@ -258,10 +258,14 @@ impl fmt::Display for Report {
             ("times told to come back", Count::ToldToComeBack),
             ("sockets tried", Count::SocketsTried),
             ("opened", Count::SocketsOpened),
-            ("messages sent", Count::MessagesSent),
+            ("POSTs", Count::Posts),
+            ("failed", Count::PostsFailed),
+            ("signals", Count::SignalsSent),
+            ("parents dealt", Count::ParentsDealt),
+            ("children", Count::ChildrenDealt),
             ("STUN requests", Count::StunRequests),
         ];
-        row("Each", &traffic.map(|(name, what)| format!("{:.1} {name}", each(what))))?;
+        row("Each", &traffic.map(|(name, what)| format!("{:.2} {name}", each(what))))?;
         if count(Count::OnHttpAlone) > 0 {
             let cells = [("browsers", Count::OnHttpAlone), ("leases lapsed", Count::LeaseLapses)];
             row("HTTP alone", &cells.map(|(name, what)| format!("{} {name}", count(what))))?;

@@ -45,6 +45,8 @@ pub struct ViewersTable {
     regions: Option<RegionShares>,
     nat: Option<Nat>,
     #[serde(default)]
+    changed_ports: Share,
+    #[serde(default)]
     ipv6: Share,
     /// An address has only so many ports.
     per_address: Option<Whole<1, 10_000>>,
@@ -83,6 +85,7 @@ impl ViewersTable {
             throttles_download: self.throttles_download,
             regions: region_shares(self.regions, &scenario.network.regions)?,
             nat: self.nat.unwrap_or(Nat::None),
+            changed_ports: self.changed_ports.0,
             ipv6: self.ipv6.0,
             per_address,
             per_prefix,
@@ -164,6 +167,7 @@ impl RelaysTable {
             throttles_download: false,
             regions: region_shares(self.regions, &scenario.network.regions)?,
             nat: Nat::None,
+            changed_ports: 0.0,
             ipv6: 0.0,
             per_address: 1,
             per_prefix: 1,

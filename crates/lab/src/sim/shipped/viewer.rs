@@ -18,13 +18,14 @@ use crate::network::{Change, HostId};
 use crate::observation::ViewerObservation;
 use crate::sim::page_load::PageLoad;
 use crate::sim::program::{Outputs, Program, SentBytes};
+use crate::sim::tunnel::TrackerChoice;
 
 pub struct ViewerProgram<'w, C: Cipher> {
     pub host: HostId,
     pub viewer: Clocked<Actor, C>,
     /// Until then its browser is downloading the page.
     pub starts: Instant,
-    /// When its page is to open a WebSocket ahead of the core.
+    /// When its page is to connect to a tracker ahead of the core.
     pub head_start: Option<Instant>,
     pub session: ViewerSession,
     pub bans: &'w BanStats<'w>,
@@ -133,9 +134,10 @@ where
         self.head_start.take_if(|at| *at <= now).is_some()
     }
 
-    fn trackers(&self) -> Option<[SocketAddr; 2]> {
+    fn tracker_choice(&self) -> Option<TrackerChoice> {
         let viewer = self.viewer.node.role().viewer();
-        Some([viewer.tracker(), viewer.next_tracker()])
+        let trackers = [viewer.tracker(), viewer.next_tracker()];
+        Some(TrackerChoice { trackers, is_rush: viewer.is_in_rush() })
     }
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {

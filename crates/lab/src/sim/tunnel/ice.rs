@@ -15,6 +15,9 @@ use crate::scenario::Nat;
 /// As in the page: checks that have gone unanswered for this long have failed.
 const CHECK_TIME: TimeDelta = TimeDelta::secs(2);
 
+/// A tab has one socket, whose public port it does not know. This stands for that in its descriptions.
+pub const PUBLIC_PORT: u16 = 1;
+
 /// One connection's remote candidates.
 pub struct Ice {
     /// These stand for the user name fragments, by which a check from an unknown address finds its
@@ -25,6 +28,8 @@ pub struct Ice {
     /// that its checks have come from. Once one has worked, it is the only one.
     candidates: Vec<SocketAddr>,
     is_selected: bool,
+    /// The peer had no public address to describe, so the first of those is not known.
+    is_first_hidden: bool,
     /// When the answer to our offer came.
     answered: Instant,
 }
@@ -32,7 +37,14 @@ pub struct Ice {
 impl Ice {
     pub fn new(peer: SocketAddr) -> Self {
         let candidates = vec![stand_in::real(peer)];
-        Self { local_id: 0, remote_id: 0, candidates, is_selected: false, answered: Instant::NEVER }
+        Self {
+            local_id: 0,
+            remote_id: 0,
+            candidates,
+            is_selected: false,
+            is_first_hidden: false,
+            answered: Instant::NEVER,
+        }
     }
 
     /// The part of a description's password that tells it from its maker's others.
@@ -47,7 +59,7 @@ impl Ice {
         if let Some(neighbour) = mdns.and_then(|lan| lan.resolve(description)) {
             self.add_candidate(neighbour);
         }
-        for candidate in &description.candidates {
+        for candidate in description.candidates.iter().filter(|it| it.port != PUBLIC_PORT) {
             if let Ok(ip) = candidate.host.parse() {
                 self.add_candidate(SocketAddr::new(ip, candidate.port));
             }
@@ -59,8 +71,14 @@ impl Ice {
         self.on_remote_description(answer, mdns);
     }
 
+    /// The peer's card has no public address.
+    pub fn hide_first(&mut self) {
+        self.is_first_hidden = true;
+    }
+
     /// Returns whether it is new, and could still be used.
     pub fn add_candidate(&mut self, address: SocketAddr) -> bool {
+        self.is_first_hidden &= address != self.candidates[0];
         let is_new = !self.is_selected && !self.candidates.contains(&address);
         self.candidates.extend(is_new.then_some(address));
         is_new
@@ -68,7 +86,7 @@ impl Ice {
 
     /// The handshake has moved on with a packet from `address`.
     pub fn select(&mut self, address: SocketAddr) {
-        (self.candidates, self.is_selected) = (vec![address], true);
+        (self.candidates, self.is_selected, self.is_first_hidden) = (vec![address], true, false);
     }
 
     pub fn is_selected(&self) -> bool {
@@ -77,7 +95,7 @@ impl Ice {
 
     /// Where checks go.
     pub fn candidates(&self) -> &[SocketAddr] {
-        &self.candidates
+        &self.candidates[usize::from(self.is_first_hidden)..]
     }
 
     /// Where data goes.

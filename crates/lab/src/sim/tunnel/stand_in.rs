@@ -15,6 +15,12 @@ pub fn of(real: SocketAddrV4) -> SocketAddr {
     (octets, real.port()).into()
 }
 
+/// The same for the other end of a tracker's TCP connection.
+pub fn of_socket(real: SocketAddr) -> SocketAddr {
+    let SocketAddr::V4(real) = real else { unreachable!("TCP goes by IPv4") };
+    of(real)
+}
+
 /// Undoes [`of`], and leaves a native node's address as it is.
 pub fn real(address: SocketAddr) -> SocketAddr {
     match address {
@@ -23,4 +29,15 @@ pub fn real(address: SocketAddr) -> SocketAddr {
         }
         _ => address,
     }
+}
+
+/// A tab's stand-in address, as simulated packets carry it.
+pub fn to_bytes(tab: SocketAddr) -> [u8; 6] {
+    let SocketAddr::V4(real) = real(tab) else { unreachable!("a tab is known by its IPv4") };
+    let ([a, b, c, d], [high, low]) = (real.ip().octets(), real.port().to_be_bytes());
+    [a, b, c, d, high, low]
+}
+
+pub fn from_bytes([a, b, c, d, high, low]: [u8; 6]) -> SocketAddr {
+    of(SocketAddrV4::new(Ipv4Addr::new(a, b, c, d), u16::from_be_bytes([high, low])))
 }

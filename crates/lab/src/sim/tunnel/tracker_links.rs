@@ -1,11 +1,15 @@
-//! The WebSockets between tabs and trackers.
+//! HTTPS to trackers: the WebSockets of native viewers that have no UDP, and a tracker's end of all.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use swarmcast_proto::webrtc::{SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, with_distance};
+use swarmcast_proto::webrtc::{
+    Post, SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, with_distance,
+};
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::mailboxes::Mailboxes;
+use super::requests::SECRET;
 use super::stand_in;
 use crate::sim::https::{Event, Https, REQUEST_HEADER_BYTES, RESPONSE_HEADER_BYTES, Socket};
 
@@ -20,7 +24,7 @@ const UPGRADE: &[u8] = &[];
 
 /// What has come from the other end.
 pub enum Arrival {
-    /// A tab's socket to this tracker has opened.
+    /// Our socket to this tracker has opened.
     Opened(SocketAddr),
     Datagram(SocketAddr, Vec<u8>),
 }
@@ -28,13 +32,14 @@ pub enum Arrival {
 struct Link {
     socket: Socket,
     heard: Instant,
-    /// Used only by a tab.
+    /// Used only by a viewer.
     state: TrackerSocket,
 }
 
-/// A tab's connections to trackers, or a tracker's from tabs.
+/// A viewer's connections to trackers, or a tracker's from viewers.
 pub struct TrackerLinks {
     pub https: Https,
+    pub mailboxes: Mailboxes,
     is_server: bool,
     /// By the address that the node knows.
     links: BTreeMap<SocketAddr, Link>,
@@ -42,7 +47,8 @@ pub struct TrackerLinks {
 
 impl TrackerLinks {
     pub fn new(is_server: bool) -> Self {
-        Self { https: Https::default(), is_server, links: BTreeMap::new() }
+        let (https, mailboxes, links) = Default::default();
+        Self { https, mailboxes, is_server, links }
     }
 
     pub fn receive(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) {
@@ -52,13 +58,22 @@ impl TrackerLinks {
 
     pub fn poll(&mut self, now: Instant) -> Option<Arrival> {
         loop {
+            if let Some((tab, datagram)) = self.mailboxes.poll() {
+                return Some(Arrival::Datagram(tab, datagram));
+            }
             let arrival = match self.https.poll()? {
+                Event::Message(socket, body) if body.starts_with(&SECRET) => {
+                    let post = Post::parse(&body).expect("a tab has written it");
+                    self.mailboxes.on_post(now, socket, &post, &mut self.https);
+                    None
+                }
                 Event::Message(socket, message) if self.is_server => {
                     self.serve(now, socket, message)
                 }
                 Event::Message(socket, message) => self.on_reply(now, socket, message),
                 Event::Closed(socket) => {
                     let name = self.name(socket);
+                    self.mailboxes.on_closed(socket);
                     match self.links.get_mut(&name).filter(|it| it.socket == socket) {
                         Some(_) if self.is_server => _ = self.links.remove(&name),
                         link => link.into_iter().for_each(|it| it.state.on_closed(now)),
@@ -95,7 +110,7 @@ impl TrackerLinks {
         Some(Arrival::Datagram(socket.peer, message))
     }
 
-    /// Whether a tab has a socket to this tracker.
+    /// Whether a viewer has a socket to this tracker.
     pub fn is_open(&self, tab: SocketAddr) -> bool {
         self.is_server && self.links.contains_key(&tab)
     }
@@ -122,7 +137,7 @@ impl TrackerLinks {
         }
     }
 
-    pub fn open(&mut self, now: Instant, tracker: SocketAddr) {
+    fn open(&mut self, now: Instant, tracker: SocketAddr) {
         self.connect(now, tracker, TrackerSocket::opening(now));
     }
 

@@ -1,21 +1,20 @@
 //! One scripted browser, from its arrival until the storm ends or it gives up.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use swarmcast_proto::edge::HttpSources;
-use swarmcast_proto::simulation::{ScriptedAction, ScriptedViewer};
-use swarmcast_proto::webrtc::{PLAYER_BUFFER, is_signal};
-use swarmcast_proto::{Instant, Params, Profile, TimeDelta, ViewerConfig};
+use swarmcast_proto::{Instant, TimeDelta};
 use tokio::task::AbortHandle;
 
+use super::core::Core;
+use super::head_start::{self, HeadStart};
+use super::https::Connections;
 use super::page::{self, PageEvent};
 use super::peers::{PeerEvent, Peers};
+use super::requests::Requests;
 use super::services::{News, Services};
-use super::sockets::Sockets;
 use super::stun::Owner;
-use super::websocket::SocketEvent;
 use crate::storm::phases::Ends;
 use crate::storm::plan::JOIN_LIMIT;
 use crate::storm::record::Count;
@@ -23,21 +22,19 @@ use crate::storm::record::Count;
 /// Someone who has not joined in this time closes the page.
 pub const PATIENCE: TimeDelta = TimeDelta::secs(30);
 pub const TICK: TimeDelta = TimeDelta::millis(100);
-/// One that has joined and closed its sockets has next to nothing to do, and there are many such.
+/// One that has joined and closed its connections has next to nothing to do, and there are many such.
 /// It rests for half as long as it has been here, within these limits.
 const SETTLED_TICK: (TimeDelta, TimeDelta) = (TimeDelta::secs(1), TimeDelta::secs(10));
-
-/// What runs once the page has loaded.
-struct Core {
-    viewer: ScriptedViewer,
-    /// `None` if it allows no peers.
-    peers: Option<Peers>,
-    had_lease: bool,
-}
+/// A core that does not come from the origin has come by then.
+const LONGEST_START: TimeDelta = TimeDelta::secs(1);
+/// It then waits this long for the reply to a request for parents that its page has made.
+const LONGEST_REPLY: TimeDelta = TimeDelta::secs(1);
 
 enum State {
-    /// With what the page's first socket has had to tell so far.
-    Loading(AbortHandle, Vec<News>),
+    /// The page is coming from the origin.
+    Loading(AbortHandle),
+    /// Its core starts by then, or as soon as its first script has done.
+    Starting(Instant),
     Running(Box<Core>),
     Gone,
 }
@@ -45,8 +42,13 @@ enum State {
 pub struct Browser {
     owner: Owner,
     arrived: Instant,
+    uses_peers: bool,
     state: State,
-    sockets: Sockets,
+    head_start: Option<Box<HeadStart>>,
+    /// How many cards its first script has begun.
+    early_cards: u16,
+    peers: Peers,
+    requests: Requests,
     next_tick: Instant,
     /// A bit for each [`Count`] of a step that it has reached.
     reached: u32,
@@ -56,27 +58,36 @@ pub struct Browser {
 impl Browser {
     /// For one that was due to arrive at `arrived`, from when its join is timed.
     pub fn new(arrived: Instant, browser: u32, ip: Ipv4Addr, services: &mut Services) -> Self {
-        let first = services.stage.plan.addresses.trackers.choose(&mut services.rng);
-        let first = first.and_then(|&it| services.index_of(it.into())).unwrap_or(0);
+        let Services { stage, rng, .. } = services;
+        let (load, first) = (&stage.plan.load, stage.plan.addresses.trackers.choose(rng).copied());
+        let uses_peers = !rng.random_bool(load.http_share);
+        let (changes_ports, has_page) = (rng.random_bool(load.changed_ports), load.page);
+        let first = first.and_then(|it| services.index_of(it.into())).unwrap_or(0);
         let owner = Owner { browser, ip, servers: [Some(first), None] };
-        let state = if services.stage.plan.load.page {
-            let news = services.news.clone();
-            let tell = move |event| _ = news.send((browser, News::Page(event)));
-            let visit = tokio::spawn(page::visit(services.route(ip, 0), tell));
-            State::Loading(visit.abort_handle(), Vec::new())
-        } else {
-            State::Running(Core::new(arrived, owner, services))
-        };
-        let sockets = Sockets::new(browser, ip, services);
-        Self {
+        let connections = Connections::new(&services.client, ip);
+        services.record.count(Count::OnHttpAlone, (!uses_peers).into());
+        let mut new = Self {
             owner,
             arrived,
-            state,
-            sockets,
+            uses_peers,
+            state: State::Starting(arrived + LONGEST_START),
+            head_start: None,
+            early_cards: 0,
+            peers: Peers::new(owner, changes_ports, services.rng.random()),
+            requests: Requests::new(browser, services.rng.random(), connections),
             next_tick: arrived,
             reached: 0,
             ends: Ends::default(),
+        };
+        if has_page {
+            let news = services.news.clone();
+            let tell = move |event| _ = news.send((browser, News::Page(event)));
+            let visit = page::visit(new.requests.connections.to(services.servers[0]), tell);
+            new.state = State::Loading(tokio::spawn(visit).abort_handle());
+        } else {
+            new.run_first_script(arrived, services);
         }
+        new
     }
 
     pub fn has_joined(&self) -> bool {
@@ -84,10 +95,7 @@ impl Browser {
     }
 
     pub fn on_stun_answer(&mut self, now: Instant, services: &mut Services) {
-        self.sockets.has_stun_answer = true;
-        if let State::Running(core) = &mut self.state {
-            core.peers.iter_mut().for_each(|it| it.on_stun_answer(now, &services.stun));
-        }
+        self.peers.on_stun_answer(now, &services.stun);
         self.reach(now, Count::HadStunAnswer, services);
     }
 
@@ -97,35 +105,30 @@ impl Browser {
     }
 
     pub fn on_news(&mut self, now: Instant, news: News, services: &mut Services) {
-        match (news, &mut self.state) {
-            (News::Page(event), State::Loading(..)) => self.on_page_event(now, event, services),
-            (news, State::Loading(_, missed)) => missed.push(news),
-            (News::Socket { server, serial, event }, State::Running(core)) => {
-                let was_opening = self.sockets.is_opening(server);
-                if !self.sockets.on_event(now, (server, serial), &event, services) {
-                    return;
+        let (id, body) = match news {
+            _ if matches!(self.state, State::Gone) => return,
+            News::Page(event) => return self.on_page_event(now, event, services),
+            News::Reply { id, body } => (id, body),
+        };
+        self.requests.end(id);
+        services.record.count(Count::PostsFailed, body.is_none().into());
+        match (self.head_start.as_mut().filter(|_| id == head_start::POST), &mut self.state) {
+            (Some(page), _) => {
+                if page.on_reply(now, body.as_deref()) && services.stage.plan.load.page {
+                    let route = self.requests.connections.to(services.servers[0]);
+                    tokio::spawn(page::fetch_opening(route));
                 }
-                let from = services.servers[server].into();
-                match event {
-                    SocketEvent::Open => {
-                        core.viewer.on_tracker_connected(now, from);
-                        core.peers.iter_mut().for_each(|it| it.on_socket_open(now, from));
-                        self.next_tick = now;
+                if page.may_join && !matches!(self.state, State::Running(_)) {
+                    self.early_cards = head_start::CARDS;
+                    for id in 0..self.early_cards {
+                        self.peers.make_card(now, id.into(), &mut services.stun);
                     }
-                    SocketEvent::Datagram(it) if is_signal(&it) => {
-                        core.peers.iter_mut().for_each(|peers| peers.on_signal(now, from, &it))
-                    }
-                    SocketEvent::Datagram(it) => core.viewer.on_datagram(now, from, &it),
-                    SocketEvent::Closed => {
-                        if was_opening {
-                            core.viewer.on_socket_refused(from, self.sockets.may_be_absent(server));
-                        }
-                        core.peers.iter_mut().for_each(Peers::on_socket_closed);
-                    }
-                    SocketEvent::Connecting => {}
                 }
             }
-            _ => {}
+            (None, State::Running(core)) => {
+                core.on_reply(now, id, body.as_deref(), &mut self.peers)
+            }
+            (None, _) => {}
         }
     }
 
@@ -133,87 +136,110 @@ impl Browser {
         match event {
             PageEvent::Visiting => services.record.count(Count::PageVisits, 1),
             PageEvent::ToldToComeBack => services.record.count(Count::ToldToComeBack, 1),
-            PageEvent::HeadStart => {
-                self.sockets.head_start(now, self.owner.first_server(), services)
-            }
-            PageEvent::Loaded => {
-                let running = State::Running(Core::new(now, self.owner, services));
-                let State::Loading(_, missed) = std::mem::replace(&mut self.state, running) else {
-                    unreachable!("only a page that is loading has events")
-                };
-                self.next_tick = now;
-                self.advance(now, services);
-                missed.into_iter().for_each(|news| self.on_news(now, news, services));
-            }
+            PageEvent::HeadStart => self.run_first_script(now, services),
+            PageEvent::Loaded => self.state = State::Starting(now),
         }
+    }
+
+    fn run_first_script(&mut self, now: Instant, services: &mut Services) {
+        let plan = &services.stage.plan;
+        // A page that is loaded again goes on from its first visit.
+        if plan.load.paid || self.head_start.is_some() {
+            return;
+        }
+        self.head_start = Some(HeadStart::new(services.rng.random(), self.uses_peers).into());
+        if self.uses_peers && plan.addresses.edge.is_none() {
+            self.peers.find_address(now, &mut services.stun);
+        }
+    }
+
+    fn start_core(&mut self, now: Instant, services: &mut Services) {
+        let mut core = Core::new(now, self.owner, self.uses_peers, services);
+        self.head_start.iter_mut().for_each(|page| core.take_over(now, page, self.early_cards));
+        if self.uses_peers {
+            self.peers.find_address(now, &mut services.stun);
+        }
+        (self.state, self.next_tick) = (State::Running(core.into()), now);
+    }
+
+    /// Does what the page does by itself. Returns when to call it next.
+    fn advance_page(&mut self, now: Instant, services: &mut Services) -> Instant {
+        let Some(page) = &mut self.head_start else { return Instant::NEVER };
+        while !matches!(self.state, State::Running(_))
+            && let Some(PeerEvent::Card(id, ours, mapping)) =
+                self.peers.poll(now, &mut services.stun)
+        {
+            page.on_card(now, id, ours, mapping);
+        }
+        if let Some(parts) = page.poll(now) {
+            let server = self.owner.first_server();
+            self.requests.post(head_start::POST, server, (TimeDelta::ZERO, &parts), services);
+        }
+        page.next_timer()
     }
 
     /// Does whatever is due, or has come of the last call. Returns when to call it next.
     pub fn advance(&mut self, now: Instant, services: &mut Services) -> Instant {
-        let has_joined = self.has_joined();
-        if !has_joined && now >= self.arrived + PATIENCE {
+        let (has_joined, patience_ends) = (self.has_joined(), self.arrived + PATIENCE);
+        if !has_joined && now >= patience_ends {
             self.leave(services);
+            return Instant::NEVER;
         }
-        let Core { viewer, peers, had_lease } = match &mut self.state {
-            State::Running(core) => &mut **core,
-            State::Loading(..) => return self.arrived + PATIENCE,
-            State::Gone => return Instant::NEVER,
+        let page_due = self.advance_page(now, services);
+        if let State::Starting(comes) = self.state {
+            let is_joining = |it: &HeadStart| it.awaits_parents() || (it.may_join && now < comes);
+            if now >= comes + LONGEST_REPLY || !self.head_start.as_deref().is_some_and(is_joining) {
+                self.start_core(now, services);
+            }
+        }
+        let core_due = match self.state {
+            State::Loading(_) => patience_ends,
+            State::Starting(comes) if now < comes => comes,
+            State::Starting(comes) => comes + LONGEST_REPLY,
+            _ => self.advance_core(now, services),
         };
-        if now >= self.next_tick {
-            services
-                .record
-                .count(Count::FollowedTakeover, viewer.on_stream(now, services.epoch).into());
-            viewer.tick(now);
-            if let Some(peers) = peers {
-                let second = peers.is_in_doubt(now).then(|| viewer.next_tracker());
-                let stun_servers =
-                    [Some(viewer.tracker()), second].map(|it| services.index_of(it?));
-                peers.tick(now, stun_servers, &mut services.stun);
-            } else if std::mem::replace(had_lease, viewer.has_lease(now)) && !*had_lease {
-                services.record.count(Count::LeaseLapses, 1);
-            }
-            self.sockets.tick(now);
-            self.next_tick = now + TICK;
-            if has_joined && self.sockets.are_all_closed() {
-                let rest = ((now - self.arrived) / 2).clamp(SETTLED_TICK.0, SETTLED_TICK.1);
-                self.next_tick = viewer.content_until().clamp(now + TICK, now + rest);
-            }
-        }
-        while let Some(action) = viewer.poll_action() {
-            self.next_tick = self.next_tick.min(now + TICK);
-            match action {
-                ScriptedAction::Send(to, datagram) => {
-                    self.sockets.send(now, to, datagram, services)
-                }
-                ScriptedAction::Call { parent, via } => {
-                    peers.iter_mut().for_each(|it| it.call(now, parent, via))
-                }
-            }
-        }
-        while let Some(event) = peers.as_mut().and_then(|it| it.poll(now, &mut services.stun)) {
-            match event {
-                PeerEvent::Send(to, signal) => self.sockets.send(now, to, signal, services),
-                PeerEvent::ParentReady(parent) => viewer.on_parent_ready(parent),
-                PeerEvent::ChildReady => viewer.on_child_ready(),
-            }
-        }
-        let next =
-            peers.iter().map(|it| it.next_timer(&services.stun)).fold(self.next_tick, Instant::min);
         if !has_joined {
             self.note_progress(now, services);
         }
-        next
+        page_due.min(core_due).min(self.peers.next_timer(&services.stun))
+    }
+
+    fn advance_core(&mut self, now: Instant, services: &mut Services) -> Instant {
+        let has_joined = self.has_joined();
+        let (State::Running(core), peers) = (&mut self.state, &mut self.peers) else {
+            return Instant::NEVER;
+        };
+        let is_tick = now >= self.next_tick;
+        if is_tick {
+            core.tick(now, peers, services);
+        }
+        let mut has_acted = core.settle(now, (peers, &mut self.requests), services);
+        if let Some(page) = self.head_start.as_mut().filter(|it| !it.awaits_parents()) {
+            match page.missed.take() {
+                Some(body) => core.on_reply(now, head_start::POST, Some(&body), peers),
+                None if page.has_failed() => core.on_reply(now, head_start::POST, None, peers),
+                None => {}
+            }
+            has_acted |= core.settle(now, (peers, &mut self.requests), services);
+            self.head_start.take_if(|it| !it.is_busy() && it.next_timer() == Instant::NEVER);
+        }
+        if has_acted {
+            self.next_tick = if is_tick { now + TICK } else { self.next_tick.min(now + TICK) };
+        } else if is_tick && has_joined && !self.requests.has_connection() {
+            let rest = ((now - self.arrived) / 2).clamp(SETTLED_TICK.0, SETTLED_TICK.1);
+            self.next_tick = core.viewer.content_until().clamp(now + TICK, now + rest);
+        } else if is_tick {
+            self.next_tick = now + TICK;
+        }
+        self.next_tick
     }
 
     fn leave(&mut self, services: &mut Services) {
-        match std::mem::replace(&mut self.state, State::Gone) {
-            State::Loading(visit, _) => visit.abort(),
-            State::Running(core) => {
-                core.peers.into_iter().for_each(|it| it.close(&mut services.stun))
-            }
-            State::Gone => return,
+        if let State::Loading(visit) = std::mem::replace(&mut self.state, State::Gone) {
+            visit.abort();
         }
-        self.sockets = Sockets::new(self.owner.browser, self.owner.ip, services);
+        self.peers.close(&mut services.stun);
+        self.requests.close();
     }
 
     fn has_reached(&self, step: Count) -> bool {
@@ -232,10 +258,10 @@ impl Browser {
         let State::Running(core) = &self.state else { return };
         let (has_parents, has_lease) =
             (core.viewer.has_enough_parents(), core.viewer.has_lease(now));
-        let is_admitted = if core.peers.is_some() { core.viewer.is_admitted() } else { has_lease };
+        let is_admitted = if self.uses_peers { core.viewer.is_admitted() } else { has_lease };
         let has_time = core.viewer.has_time();
         let has_joined = is_admitted && has_time && (has_parents || has_lease);
-        let handshakes = &self.sockets.handshakes;
+        let handshakes = self.requests.connections.handshakes();
         let ends = [
             handshakes.tcp.get().copied(),
             handshakes.tls.get().copied(),
@@ -264,36 +290,5 @@ impl Browser {
             let second = (self.arrived - schedule.first_arrival).as_millis() / 1_000;
             *record.joined_by_second.entry(second).or_default() += u64::from(wait <= JOIN_LIMIT);
         }
-    }
-}
-
-impl Core {
-    fn new(now: Instant, owner: Owner, services: &mut Services) -> Box<Self> {
-        let plan = &services.stage.plan;
-        let config = ViewerConfig {
-            profile: Profile::Browser,
-            stream: plan.stream(),
-            origin: plan.addresses.origin.into(),
-            standby: plan.addresses.standby.map(SocketAddr::V4),
-            trackers: plan.addresses.trackers.iter().copied().map(SocketAddr::V4).collect(),
-            local: (Ipv4Addr::UNSPECIFIED, 0).into(),
-            player_buffer: PLAYER_BUFFER,
-            wall_clock: None,
-            max_upload: None,
-            ticket: plan.ticket_for(&owner.ip.to_string()),
-            http: plan.addresses.edge.map_or(HttpSources::Origin, |_| HttpSources::Edge),
-            seed: services.rng.random(),
-            params: &Params::DEFAULT,
-        };
-        let uses_peers = !services.rng.random_bool(plan.load.http_share);
-        let (changes_ports, seed) =
-            (services.rng.random_bool(plan.load.changed_ports), services.rng.random());
-        let peers =
-            uses_peers.then(|| Peers::new(now, owner, changes_ports, seed, &mut services.stun));
-        services.record.count(Count::OnHttpAlone, (!uses_peers).into());
-        let mut viewer = ScriptedViewer::new(&config, now);
-        viewer.set_uses_peers(uses_peers);
-        viewer.prefer_tracker(now, services.servers[owner.first_server()].into());
-        Box::new(Self { viewer, peers, had_lease: false })
     }
 }

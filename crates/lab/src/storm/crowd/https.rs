@@ -1,4 +1,4 @@
-//! TLS connections from a browser's own address.
+//! HTTPS from a browser's own address.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::Path;
@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
-use http_body_util::{BodyExt, Empty};
+use http_body_util::{BodyExt, Full};
 use hyper::body::Bytes;
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::http::{request, response};
-use hyper::{Method, Request, header};
+use hyper::{Method, Request, Response, header};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use swarmcast_node::clock;
 use swarmcast_proto::Instant;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpSocket;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::client::danger::{
@@ -29,14 +29,29 @@ use tokio_rustls::rustls::{
 
 const USER_AGENT: &str = "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) \
     SwarmcastStorm/1.0 Safari/537.36";
+/// Those that Chromium puts in every request, beside that and the host.
+const HEADERS: [(&str, &str); 10] = [
+    ("connection", "keep-alive"),
+    ("sec-ch-ua-platform", "\"Linux\""),
+    ("sec-ch-ua", "\"Chromium\";v=\"156\", \"Not A Brand\";v=\"24\""),
+    ("sec-ch-ua-mobile", "?0"),
+    ("accept", "*/*"),
+    ("sec-fetch-site", "same-origin"),
+    ("sec-fetch-mode", "cors"),
+    ("sec-fetch-dest", "empty"),
+    ("accept-encoding", "gzip, deflate, br, zstd"),
+    ("accept-language", "en-US,en;q=0.9"),
+];
 
-pub type TlsStream = tokio_rustls::client::TlsStream<TcpStream>;
+type Sender = SendRequest<Full<Bytes>>;
 
-/// Clones share the count of errors.
-#[derive(Clone)]
+/// What all of a process's browsers connect with.
 pub struct Client {
     tls: TlsConnector,
-    local_errors: Arc<AtomicU64>,
+    /// How often this machine could not make a socket.
+    pub local_errors: AtomicU64,
+    pub connections_tried: AtomicU64,
+    pub connections_opened: AtomicU64,
 }
 
 impl Client {
@@ -57,85 +72,134 @@ impl Client {
         // Or one browser would resume another's session.
         config.resumption = Resumption::disabled();
         config.alpn_protocols = vec![b"http/1.1".into()];
-        Ok(Self { tls: Arc::new(config).into(), local_errors: Arc::default() })
-    }
-
-    /// How often this machine could not make a socket.
-    pub fn local_errors(&self) -> u64 {
-        self.local_errors.load(Relaxed)
+        let (local_errors, connections_tried, connections_opened) = Default::default();
+        Ok(Self {
+            tls: Arc::new(config).into(),
+            local_errors,
+            connections_tried,
+            connections_opened,
+        })
     }
 }
 
-/// The way from one browser to one server.
-#[derive(Clone)]
-pub struct Route {
-    pub client: Client,
-    pub from: Ipv4Addr,
-    pub to: SocketAddrV4,
-    pub handshakes: Arc<Handshakes>,
-}
-
-/// When a connection first ended each of its two.
+/// When a browser first ended each of a connection's two.
 #[derive(Default)]
 pub struct Handshakes {
     pub tcp: OnceLock<Instant>,
     pub tls: OnceLock<Instant>,
 }
 
+struct Pool {
+    client: Arc<Client>,
+    from: Ipv4Addr,
+    idle: Mutex<Vec<(SocketAddrV4, Sender)>>,
+    handshakes: Handshakes,
+}
+
+/// One browser's. A request takes one that is idle, or else opens another. Only servers close them.
+pub struct Connections(Arc<Pool>);
+
+impl Connections {
+    pub fn new(client: &Arc<Client>, from: Ipv4Addr) -> Self {
+        let (idle, handshakes) = Default::default();
+        Self(Arc::new(Pool { client: client.clone(), from, idle, handshakes }))
+    }
+
+    pub fn to(&self, server: SocketAddrV4) -> Route {
+        Route { pool: self.0.clone(), to: server }
+    }
+
+    pub fn handshakes(&self) -> &Handshakes {
+        &self.0.handshakes
+    }
+
+    pub fn has_idle(&self) -> bool {
+        let mut idle = self.0.idle.lock();
+        idle.retain(|(_, sender)| !sender.is_closed());
+        !idle.is_empty()
+    }
+
+    pub fn close_idle(&self) {
+        self.0.idle.lock().clear();
+    }
+}
+
+/// The way from one browser to one server.
+pub struct Route {
+    pool: Arc<Pool>,
+    to: SocketAddrV4,
+}
+
 impl Route {
-    pub async fn connect(&self) -> Result<TlsStream> {
-        let bound = TcpSocket::new_v4().and_then(|it| it.bind((self.from, 0).into()).map(|()| it));
-        let socket = bound.inspect_err(|_| _ = self.client.local_errors.fetch_add(1, Relaxed))?;
+    /// Returns the response once all of it has come. Only a POST's body is kept.
+    pub async fn fetch(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Response<Vec<u8>>> {
+        let (keeps_body, body) = (method == Method::POST, Bytes::from(body));
+        let (response, sender) = loop {
+            let idle = self.take_idle();
+            let is_reused = idle.is_some();
+            let mut sender = match idle {
+                Some(sender) => sender,
+                // Boxed, so that a request that is held does not hold room for a handshake.
+                None => Box::pin(self.connect()).await?,
+            };
+            let request = self.request(method.clone(), path, body.clone())?;
+            let sent = async {
+                sender.ready().await?;
+                sender.send_request(request).await
+            };
+            match sent.await {
+                Ok(response) => break (response, sender),
+                // The server may have been closing it, so a browser tries again.
+                Err(_) if is_reused => {}
+                Err(error) => return Err(error.into()),
+            }
+        };
+        let ((head, mut frames), mut kept) = (response.into_parts(), Vec::new());
+        while let Some(frame) = frames.frame().await.transpose()? {
+            kept.extend(frame.data_ref().filter(|_| keeps_body).into_iter().flatten());
+        }
+        if head.headers.get(header::CONNECTION).is_none_or(|it| it != "close") {
+            self.pool.idle.lock().push((self.to, sender));
+        }
+        Ok(Response::from_parts(head, kept))
+    }
+
+    fn take_idle(&self) -> Option<Sender> {
+        let mut idle = self.pool.idle.lock();
+        let index = idle.iter().rposition(|(to, sender)| *to == self.to && !sender.is_closed())?;
+        Some(idle.remove(index).1)
+    }
+
+    async fn connect(&self) -> Result<Sender> {
+        let Pool { client, from, handshakes, .. } = &*self.pool;
+        client.connections_tried.fetch_add(1, Relaxed);
+        let bound = TcpSocket::new_v4().and_then(|it| it.bind((*from, 0).into()).map(|()| it));
+        let socket = bound.inspect_err(|_| _ = client.local_errors.fetch_add(1, Relaxed))?;
         socket.set_nodelay(true)?;
         let stream = socket.connect(self.to.into()).await?;
-        self.handshakes.tcp.get_or_init(clock::now);
-        let stream = self.client.tls.connect((*self.to.ip()).into(), stream).await?;
-        self.handshakes.tls.get_or_init(clock::now);
-        Ok(stream)
+        handshakes.tcp.get_or_init(clock::now);
+        let stream = client.tls.connect((*self.to.ip()).into(), stream).await?;
+        handshakes.tls.get_or_init(clock::now);
+        client.connections_opened.fetch_add(1, Relaxed);
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(sender)
     }
 
-    /// With the headers that a browser puts in every one.
-    pub fn request(&self) -> request::Builder {
-        Request::builder()
+    fn request(&self, method: Method, path: &str, body: Bytes) -> Result<Request<Full<Bytes>>> {
+        let mut request = (Request::builder().method(&method).uri(path))
             .header(header::HOST, self.to.to_string())
-            .header(header::USER_AGENT, USER_AGENT)
-            .header(header::ACCEPT_ENCODING, "gzip, deflate, br, zstd")
-            .header(header::ACCEPT_LANGUAGE, "en-US,en;q=0.9")
-    }
-}
-
-/// Makes requests one after another, on one connection for as long as the server keeps that.
-pub struct Http {
-    route: Route,
-    sender: Option<SendRequest<Empty<Bytes>>>,
-}
-
-impl Http {
-    pub fn new(route: &Route) -> Self {
-        Self { route: route.clone(), sender: None }
-    }
-
-    /// Returns the response's head once its whole body has come.
-    pub async fn fetch(&mut self, method: Method, path: &str) -> Result<response::Parts> {
-        let mut kept = self.sender.take();
-        if let Some(sender) = &mut kept
-            && sender.ready().await.is_err()
-        {
-            kept = None;
+            .header(header::USER_AGENT, USER_AGENT);
+        if method == Method::POST {
+            request = request.header(header::ORIGIN, format!("https://{}", self.to));
         }
-        let sender = self.sender.insert(match kept {
-            Some(sender) => sender,
-            None => {
-                let stream = TokioIo::new(Box::pin(self.route.connect()).await?);
-                let (sender, connection) = http1::handshake(stream).await?;
-                tokio::spawn(connection);
-                sender
-            }
-        });
-        let request = self.route.request().method(method).uri(path).body(Empty::new())?;
-        let (head, mut body) = sender.send_request(request).await?.into_parts();
-        while body.frame().await.transpose()?.is_some() {}
-        Ok(head)
+        let request = HEADERS.into_iter().fold(request, |it, (name, value)| it.header(name, value));
+        Ok(request.body(body.into())?)
     }
 }
 

@@ -2,25 +2,26 @@
 //!
 //! ```text
 //! shard.rs                 one process: arrivals and timers
-//! └─ browser.rs            one browser, around the core's `ScriptedViewer`
+//! └─ browser.rs            one browser
 //!    ├─ page.rs            its first visit
-//!    ├─ sockets.rs         its sockets: the core's `TrackerSocket`, and `websocket.rs`
+//!    ├─ head_start.rs      what its page asks before the core has come
+//!    ├─ core.rs            the core's `ScriptedViewer` and `Posts`
+//!    ├─ requests.rs        its POSTs, on the connections of `https.rs`
 //!    └─ peers.rs           its peer connections: the core's `Signalling`, and `stun.rs`
 //! ```
 
 mod browser;
+mod core;
+mod head_start;
 mod https;
 mod page;
 mod peers;
-mod quick_start;
 mod range;
-mod refusals;
+mod requests;
 mod scout;
 mod services;
 mod shard;
-mod sockets;
 mod stun;
-mod websocket;
 mod wheel;
 
 use std::net::UdpSocket;

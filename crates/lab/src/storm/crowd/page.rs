@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use futures_util::future::try_join;
 use hyper::{HeaderMap, Method, header};
 
-use super::https::{Http, Route};
+use super::https::Route;
 
-/// Besides its WebSocket.
+/// Besides one for its POSTs.
 pub const CONNECTIONS: usize = 2;
 /// Chromium reloads a page that has failed after these times, in seconds.
 const RELOADS_S: [u64; 3] = [1, 5, 30];
@@ -17,7 +17,7 @@ const RELOADS_S: [u64; 3] = [1, 5, 30];
 pub enum PageEvent {
     Visiting,
     ToldToComeBack,
-    /// The page's own first script runs, and opens a socket to the origin.
+    /// The page's own first script runs, and calls a tracker.
     HeadStart,
     Loaded,
 }
@@ -41,22 +41,26 @@ pub async fn visit(route: Route, tell: impl Fn(PageEvent)) {
 
 /// Returns after how many seconds to come back, if the origin has said that in place of the page.
 async fn download(route: &Route, tell: &impl Fn(PageEvent)) -> Result<Option<u64>> {
-    let [mut first, mut second] = [(); CONNECTIONS].map(|()| Http::new(route));
-    let page = first.fetch(Method::GET, "/").await?;
-    if let Some(wait_s) = wait_asked_for(&page.headers) {
+    let get = |path| route.fetch(Method::GET, path, Vec::new());
+    let page = get("/").await?;
+    if let Some(wait_s) = wait_asked_for(page.headers()) {
         return Ok(Some(wait_s));
     }
-    ensure!(page.status.is_success());
+    ensure!(page.status().is_success());
     tell(PageEvent::HeadStart);
-    let core = first.fetch(Method::GET, "/swarmcast.wasm");
     let scripts = async {
-        ensure!(second.fetch(Method::GET, "/swarmcast.js").await?.status.is_success());
+        ensure!(get("/swarmcast.js").await?.status().is_success());
         // A storm's stream is MPEG-TS.
-        second.fetch(Method::GET, "/swarmcast-ts.js").await
+        get("/swarmcast-ts.js").await
     };
-    let (core, script) = try_join(core, scripts).await?;
-    ensure!(core.status.is_success() && script.status.is_success());
+    let (core, script) = try_join(get("/swarmcast.wasm"), scripts).await?;
+    ensure!(core.status().is_success() && script.status().is_success());
     Ok(None)
+}
+
+/// Downloads the module that plays a quick start.
+pub async fn fetch_opening(route: Route) {
+    let _ = route.fetch(Method::GET, "/swarmcast-opening.wasm", Vec::new()).await;
 }
 
 /// A browser obeys `Refresh`, and a person is taken to obey a page that comes with `Retry-After`.

@@ -1,36 +1,44 @@
-//! One browser's peer connections, as far as servers see them: their STUN, their offers and their answers.
+//! One browser's peer connections, as far as servers see them: their STUN, and their descriptions.
 //!
-//! The core's [`Signalling`] decides when each is made and what is said. A connection goes no further
-//! than the answer. It is then *ready* if each end has told the other a public address.
+//! The core decides when each is made and what is said. A connection goes no further than having both
+//! ends' descriptions. It is then *ready* if each has a public address.
 
 use std::net::SocketAddr;
 
 use rand::distr::Alphanumeric;
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg32;
+use swarmcast_proto::Instant;
 use swarmcast_proto::connection::is_handshake_init;
-use swarmcast_proto::webrtc::{Candidate, Description, Signalling, Step, is_tab};
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::webrtc::{Candidate, Description, Mapping, Pairing, Signalling, Step, is_tab};
 
 use super::stun::{Owner, PortId, Stun};
-use crate::address_search::{AddressSearch, GATHERING_TIME, Source};
+use crate::address_search::{AddressSearch, DESCRIBING_TIME, GATHERING_TIME};
 
 /// As in a real page.
 const MAX_CONNECTIONS: usize = 96;
-/// Chromium describes connections one after another, and each takes about this long.
-const DESCRIBING_TIME: TimeDelta = TimeDelta::millis(10);
 const LOCAL_NAME: &str = "01234567-89ab-4def-8123-456789abcdef.local";
 
 pub enum PeerEvent {
     /// Send a signal to this go-between.
     Send(SocketAddr, Vec<u8>),
+    /// The card with this id is ready.
+    Card(u32, Description, Mapping),
     ParentReady(SocketAddr),
     ChildReady,
 }
 
-/// A connection that is not ready yet.
-struct Call {
-    peer: SocketAddr,
+/// What a connection is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Name {
+    Card(u32),
+    Call(SocketAddr),
+}
+
+/// One that is not ready yet.
+#[derive(Clone, Copy)]
+struct Connection {
+    name: Name,
     /// `None` while it waits for the finder.
     end: Option<End>,
     /// The peer has made the offer, and that had a public address.
@@ -41,7 +49,7 @@ struct Call {
 #[derive(Clone, Copy)]
 struct End {
     port: PortId,
-    source: Source,
+    asks: bool,
     /// Its description can go from then on, once it has its public address.
     made: Instant,
     /// Once it has gone, whether it had one.
@@ -49,13 +57,13 @@ struct End {
 }
 
 pub struct Peers {
-    signalling: Signalling,
+    pub signalling: Signalling,
     owner: Owner,
     /// How many ports it has opened.
     opened: u8,
     search: AddressSearch,
     finder: Option<PortId>,
-    calls: Vec<Call>,
+    connections: Vec<Connection>,
     ready: Vec<PortId>,
     /// Until when the browser is busy making descriptions.
     describing_until: Instant,
@@ -72,29 +80,21 @@ fn random_word(rng: &mut Pcg32, len: usize) -> String {
 }
 
 impl Peers {
-    pub fn new(
-        now: Instant,
-        owner: Owner,
-        changes_ports: bool,
-        seed: u64,
-        stun: &mut Stun,
-    ) -> Self {
-        let mut peers = Self {
-            signalling: Signalling::in_tab(MAX_CONNECTIONS, now),
+    pub fn new(owner: Owner, changes_ports: bool, seed: u64) -> Self {
+        Self {
+            signalling: Signalling::in_tab(MAX_CONNECTIONS),
             owner,
             opened: 0,
             search: AddressSearch::new(changes_ports),
             finder: None,
-            calls: Vec::new(),
+            connections: Vec::new(),
             ready: Vec::new(),
-            describing_until: now,
+            describing_until: Instant::LONG_AGO,
             rng: Pcg32::seed_from_u64(seed),
-        };
-        peers.find_address(now, stun);
-        peers
+        }
     }
 
-    /// Calls a `parent` that the server at `via` has named.
+    /// Calls a `parent` that the server at `via` has named, unless that has paired cards for it.
     pub fn call(&mut self, now: Instant, parent: SocketAddr, via: SocketAddr) {
         // Signalling opens a connection for a handshake's first packet, which here is never sent.
         let init = (0..=u8::MAX).map(|kind| [kind]).find(|it| is_handshake_init(it));
@@ -103,21 +103,44 @@ impl Peers {
         }
     }
 
-    pub fn on_socket_open(&mut self, now: Instant, server: SocketAddr) {
-        self.signalling.on_socket_open(now, server);
+    pub fn make_card(&mut self, now: Instant, id: u32, stun: &mut Stun) {
+        self.find_address(now, stun);
+        let card = Connection { name: Name::Card(id), end: None, is_from_reachable: false };
+        self.connections.push(card);
     }
 
-    pub fn on_socket_closed(&mut self) {
-        self.signalling.on_socket_closed();
+    pub fn drop_card(&mut self, id: u32, stun: &mut Stun) {
+        self.remove(Name::Card(id)).into_iter().for_each(|end| stun.close(end.port));
     }
 
-    pub fn on_signal(&mut self, now: Instant, from: SocketAddr, signal: &[u8]) {
-        self.signalling.on_signal(now, from, signal, |_| true);
+    /// Returns whether the connection is ready.
+    pub fn pair(&mut self, now: Instant, pairing: &Pairing) -> bool {
+        let Pairing { card, peer, ref theirs, .. } = *pairing;
+        let Some(index) = self.index_of(Name::Card(card)) else { return false };
+        self.connections[index].name = Name::Call(peer);
+        self.on_answer(now, peer, theirs)
+    }
+
+    /// The same.
+    fn on_answer(&mut self, now: Instant, peer: SocketAddr, theirs: &Description) -> bool {
+        let ours = self.index_of(Name::Call(peer)).and_then(|it| self.connections[it].end);
+        let is_ready =
+            ours.is_some_and(|it| it.was_reachable == Some(true)) && is_reachable(peer, theirs);
+        if is_ready {
+            let end = self.remove(Name::Call(peer));
+            self.ready.extend(end.map(|it| it.port));
+            self.signalling.on_open(now, peer);
+        }
+        is_ready
     }
 
     /// Whether it asks a second server for STUN too.
     pub fn is_in_doubt(&self, now: Instant) -> bool {
         now < self.search.doubt_ends()
+    }
+
+    pub fn has_stun_answer(&self) -> bool {
+        self.search.mapping() != Mapping::Unknown
     }
 
     /// New connections ask these `servers` for STUN.
@@ -142,11 +165,16 @@ impl Peers {
 
     /// When the next connection or description is due.
     pub fn next_timer(&self, stun: &Stun) -> Instant {
-        self.calls.iter().map(|call| self.due(call, stun)).min().unwrap_or(Instant::NEVER)
+        self.connections.iter().map(|it| self.due(it, stun)).min().unwrap_or(Instant::NEVER)
     }
 
-    fn due(&self, call: &Call, stun: &Stun) -> Instant {
-        call.end.map_or(self.search.waits_until(), |end| end.due(stun))
+    fn due(&self, connection: &Connection, stun: &Stun) -> Instant {
+        match connection.end {
+            None => self.search.waits_until(),
+            Some(End { was_reachable: Some(_), .. }) => Instant::NEVER,
+            Some(end) if end.asks && !stun.is_answered(end.port) => end.made + GATHERING_TIME,
+            Some(end) => end.made,
+        }
     }
 
     /// The next thing that has happened. Drain it after every call.
@@ -155,8 +183,8 @@ impl Peers {
             let event = match self.signalling.poll() {
                 Some(step) => self.take_step(now, step, stun),
                 None => {
-                    let index = self.calls.iter().position(|call| self.due(call, stun) <= now)?;
-                    self.advance_call(now, index, stun)
+                    let index = self.connections.iter().position(|it| self.due(it, stun) <= now)?;
+                    self.advance(now, index, stun)
                 }
             };
             if event.is_some() {
@@ -166,12 +194,12 @@ impl Peers {
     }
 
     /// The page has been closed.
-    pub fn close(self, stun: &mut Stun) {
-        let ends = self.calls.iter().filter_map(|it| it.end).map(|it| it.port);
-        ends.chain(self.finder).chain(self.ready).for_each(|port| stun.close(port));
+    pub fn close(&mut self, stun: &mut Stun) {
+        let ends = self.connections.drain(..).filter_map(|it| Some(it.end?.port));
+        ends.chain(self.finder.take()).chain(self.ready.drain(..)).for_each(|it| stun.close(it));
     }
 
-    fn find_address(&mut self, now: Instant, stun: &mut Stun) {
+    pub fn find_address(&mut self, now: Instant, stun: &mut Stun) {
         if self.search.find(now) {
             self.open_finder(now, stun);
         }
@@ -189,15 +217,12 @@ impl Peers {
         port
     }
 
-    fn make_end(&mut self, now: Instant, stun: &mut Stun) -> End {
-        let (begins, source) = (self.describing_until.max(now), self.search.source());
-        self.describing_until = begins + DESCRIBING_TIME;
-        let port = self.open_port(begins, source == Source::Asked, stun);
-        End { port, source, made: self.describing_until, was_reachable: None }
+    fn index_of(&self, name: Name) -> Option<usize> {
+        self.connections.iter().position(|it| it.name == name)
     }
 
-    fn call_with(&self, peer: SocketAddr) -> Option<usize> {
-        self.calls.iter().position(|call| call.peer == peer)
+    fn remove(&mut self, name: Name) -> Option<End> {
+        self.connections.remove(self.index_of(name)?).end
     }
 
     fn take_step(&mut self, now: Instant, step: Step, stun: &mut Stun) -> Option<PeerEvent> {
@@ -205,50 +230,54 @@ impl Peers {
             Step::Connect(peer, offer) => {
                 self.find_address(now, stun);
                 let is_from_reachable = offer.is_some_and(|it| is_reachable(peer, &it));
-                self.calls.push(Call { peer, end: None, is_from_reachable });
+                let name = Name::Call(peer);
+                self.connections.push(Connection { name, end: None, is_from_reachable });
             }
             Step::Answered(peer, answer) => {
-                let index = self.call_with(peer)?;
-                let end = self.calls[index].end?;
-                if end.was_reachable == Some(true) && is_reachable(peer, &answer) {
-                    self.calls.remove(index);
-                    self.ready.push(end.port);
-                    self.signalling.hang_up(peer);
-                    return Some(PeerEvent::ParentReady(peer));
-                }
+                return self.on_answer(now, peer, &answer).then_some(PeerEvent::ParentReady(peer));
             }
-            // Signalling gives up on those that are ready too, since they never open. Their ports stay.
-            Step::HangUp(peer) => stun.close(self.calls.remove(self.call_with(peer)?).end?.port),
+            // Signalling gives up on those that are ready too, since they are silent. Their ports stay.
+            Step::HangUp(peer) => stun.close(self.remove(Name::Call(peer))?.port),
             Step::Send(to, signal) => return Some(PeerEvent::Send(to, signal)),
-            Step::Relay(..) | Step::AddSpare | Step::DropSpare => {}
+            Step::Relay(..) => {}
         }
         None
     }
 
-    /// Makes its connection, or else describes that.
-    fn advance_call(&mut self, now: Instant, index: usize, stun: &mut Stun) -> Option<PeerEvent> {
-        let Call { peer, end, is_from_reachable } = self.calls[index];
+    /// Makes a connection, or else describes it.
+    fn advance(&mut self, now: Instant, index: usize, stun: &mut Stun) -> Option<PeerEvent> {
+        let Connection { name, end, is_from_reachable } = self.connections[index];
         let Some(end) = end else {
-            self.calls[index].end = Some(self.make_end(now, stun));
+            let begins = self.describing_until.max(now);
+            let (asks, made) =
+                (self.search.mapping() == Mapping::Changed, begins + DESCRIBING_TIME);
+            let port = self.open_port(begins, asks, stun);
+            self.connections[index].end = Some(End { port, asks, made, was_reachable: None });
+            self.describing_until = made;
             return None;
         };
-        let (ours, is_reachable) = self.describe(now, end, stun);
-        self.signalling.on_described(now, peer, ours);
-        self.calls[index].end = Some(End { was_reachable: Some(is_reachable), ..end });
+        let mapping = match self.search.mapping() {
+            Mapping::Changed if !stun.is_answered(end.port) => Mapping::Unknown,
+            mapping => mapping,
+        };
+        let is_reachable = mapping != Mapping::Unknown;
+        if !is_reachable {
+            self.search.on_silence(now);
+        }
+        self.connections[index].end = Some(End { was_reachable: Some(is_reachable), ..end });
+        let ours = self.describe(stun.address(end.port), is_reachable);
+        match name {
+            Name::Card(id) => return Some(PeerEvent::Card(id, ours, mapping)),
+            Name::Call(peer) => self.signalling.on_described(now, peer, ours),
+        }
         (is_reachable && is_from_reachable).then(|| {
-            self.calls.remove(index);
+            self.connections.remove(index);
             self.ready.push(end.port);
             PeerEvent::ChildReady
         })
     }
 
-    /// Also says whether that has a public address.
-    fn describe(&mut self, now: Instant, end: End, stun: &Stun) -> (Description, bool) {
-        let is_reachable = self.search.source() == Source::Inferred || stun.is_answered(end.port);
-        if !is_reachable {
-            self.search.on_silence(now);
-        }
-        let address = stun.address(end.port);
+    fn describe(&mut self, address: SocketAddr, is_reachable: bool) -> Description {
         let local = Candidate { host: LOCAL_NAME.into(), port: address.port() };
         let ours = Description {
             ufrag: random_word(&mut self.rng, 4),
@@ -256,17 +285,6 @@ impl Peers {
             fingerprint: [0; 32],
             candidates: is_reachable.then(|| address.into()).into_iter().chain([local]).collect(),
         };
-        (ours.with_rtp_streams(&[self.rng.random()]), is_reachable)
-    }
-}
-
-impl End {
-    /// When its description is to go.
-    fn due(&self, stun: &Stun) -> Instant {
-        match self.source {
-            _ if self.was_reachable.is_some() => Instant::NEVER,
-            Source::Asked if !stun.is_answered(self.port) => self.made + GATHERING_TIME,
-            _ => self.made,
-        }
+        ours.with_rtp_streams(&[self.rng.random()])
     }
 }

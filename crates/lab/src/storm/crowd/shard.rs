@@ -3,6 +3,7 @@
 //! Browsers arrive at random times that are drawn beforehand, so a slow server does not slow the crowd.
 
 use std::net::Ipv4Addr;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
 use rand::{Rng, SeedableRng};
@@ -68,7 +69,7 @@ impl Shard {
         let (sender, news) = mpsc::unbounded_channel();
         let scout = Scout::new(stage.scratch("events"));
         let services = Services {
-            client: Client::new(&plan.certificate())?,
+            client: Client::new(&plan.certificate())?.into(),
             stun: Stun::new(servers.clone(), start)?,
             servers,
             news: sender,
@@ -167,7 +168,9 @@ impl Shard {
         record.join_times.record_infinite(left_out.count() as u64);
         self.browsers.iter().for_each(|(it, _)| record.phases.record(it.ends));
         record.count(Count::PeerConnections, stun.opened() as u64);
-        record.count(Count::LocalErrors, client.local_errors());
+        record.count(Count::LocalErrors, client.local_errors.load(Relaxed));
+        record.count(Count::SocketsTried, client.connections_tried.load(Relaxed));
+        record.count(Count::SocketsOpened, client.connections_opened.load(Relaxed));
         record.cpu_s = Usage::of(std::process::id())?.cpu_s;
         // The process is about to end, and freeing them one by one would take seconds.
         std::mem::forget(self.browsers);

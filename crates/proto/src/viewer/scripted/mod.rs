@@ -28,7 +28,7 @@ use crate::connection::unconnected_payload;
 use crate::edge::{Purpose, Server};
 use crate::tuning::LANES;
 use crate::wire::{
-    Moved, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TrackerMessage,
+    Moved, PeerResponse, ProvenAddress, RequestHeader, ScreenReport, TimeNonce, TrackerMessage,
 };
 use crate::{Carrier, Epoch, Instant, LinkProfile, Net, Params, PeerKey, StreamKey, TimeDelta};
 
@@ -137,6 +137,26 @@ impl ScriptedViewer {
         self.host.uses_peers = uses_peers;
     }
 
+    /// Whether it allows peers.
+    pub fn uses_peers(&self) -> bool {
+        self.host.uses_peers
+    }
+
+    /// As [`Viewer::is_in_rush`](crate::Viewer::is_in_rush).
+    pub fn is_in_rush(&self) -> bool {
+        self.host.trackers.is_rush
+    }
+
+    /// As [`Viewer::take_over_join`](crate::Viewer::take_over_join).
+    pub fn take_over_join(&mut self, token: u64) {
+        self.registration.use_token(&self.host.trackers, token);
+    }
+
+    /// As [`Viewer::take_over_time`](crate::Viewer::take_over_time).
+    pub fn take_over_time(&mut self, nonce: TimeNonce, sent: Instant, answered: Instant) {
+        self.host.clock.expect_kept(nonce, sent, answered);
+    }
+
     /// As [`Viewer::tracker`](crate::Viewer::tracker).
     pub fn tracker(&self) -> SocketAddr {
         self.host.trackers.tracker()
@@ -198,7 +218,7 @@ impl ScriptedViewer {
         self.registration.on_connected(now, &self.host.trackers, tracker);
     }
 
-    /// Takes in a datagram that has come on the socket to the server at `from`.
+    /// Takes in a datagram that has come from the server at `from`.
     pub fn on_datagram(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(message) = self.open(datagram) else { return };
         if message.token().is_some() {
