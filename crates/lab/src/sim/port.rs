@@ -2,7 +2,8 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
+use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit, unconnected_payload};
+use swarmcast_proto::webrtc::{Prepaid, is_tab};
 use swarmcast_proto::{Carrier, Instant, PathEvent, Rate, TimeDelta};
 
 use super::https::Https;
@@ -85,6 +86,7 @@ impl Port<'_> {
 pub struct WebRtc {
     tunnel: Tunnel,
     meter: Meter,
+    prepaid: Prepaid,
 }
 
 /// Counts bytes as they really are, and holds a capped node to its cap in those too.
@@ -111,7 +113,8 @@ impl WebRtc {
         let machine = machine.map(|(cap, cores)| Machine::new(cap, cores, now).into());
         let gate = cap.or(world.relay_cap(id)).filter(|_| machine.is_none());
         let gate = gate.map(|cap| EgressLimiter::new(cap, now));
-        Self { tunnel, meter: Meter { gate, machine, ip_bytes: 0, waited: TimeDelta::ZERO } }
+        let meter = Meter { gate, machine, ip_bytes: 0, waited: TimeDelta::ZERO };
+        Self { tunnel, meter, prepaid: Prepaid::default() }
     }
 
     #[inline]
@@ -192,16 +195,21 @@ impl WebRtc {
         port: Port<'_>,
     ) -> (SentBytes, Instant) {
         let (now, wire) = (port.now, &mut MeteredPort(&mut self.meter, port));
-        let counted: usize = outbox.iter().map(|transmit| transmit.ip_len()).sum();
+        let mut counted = 0;
         for transmit in outbox.iter() {
             assert_fits(&transmit);
+            match unconnected_payload(transmit.datagram).is_some() && is_tab(transmit.to) {
+                true => self.prepaid.add(transmit.ip_len()),
+                false => counted += transmit.ip_len(),
+            }
             self.tunnel.send(now, transmit, cause, wire);
         }
         outbox.clear();
         let due = self.tunnel.settle(now, wire);
         let ip_bytes = std::mem::take(&mut self.meter.ip_bytes);
-        let overhead = self.tunnel.take_declared().unwrap_or(ip_bytes.saturating_sub(counted));
-        (SentBytes { ip_bytes: ip_bytes as u32, overhead: overhead as u64 }, due)
+        let uncounted = self.prepaid.deduct_from(ip_bytes.saturating_sub(counted) as u64);
+        let overhead = self.tunnel.take_declared().map_or(uncounted, |it| it as u64);
+        (SentBytes { ip_bytes: ip_bytes as u32, overhead }, due)
     }
 }
 

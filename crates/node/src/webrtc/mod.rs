@@ -31,8 +31,8 @@ use std::time::Duration;
 
 use swarmcast_proto::connection::{Transmit, is_message, unconnected_payload};
 use swarmcast_proto::webrtc::{
-    Description, LanPolicy, SignalKind, Signalling, Step, hide_private_candidates, is_signal,
-    is_tab, may_go_by_http,
+    Description, LanPolicy, Prepaid, SignalKind, Signalling, Step, hide_private_candidates,
+    is_signal, is_tab, may_go_by_http,
 };
 use swarmcast_proto::wire::{StandingCard, TrackerMessage};
 use swarmcast_proto::{Instant, IpPrefix, Preparer, Rate, TimeDelta};
@@ -110,6 +110,7 @@ pub struct WebRtc<S = Udp> {
     usage: Option<usage::Usage>,
     /// IP bytes that the node knows of.
     counted: u64,
+    prepaid: Prepaid,
     /// Those of them that have really been sent.
     sent: u64,
     next_tick: Instant,
@@ -151,6 +152,7 @@ impl<S: Socket> WebRtc<S> {
             tag: None,
             usage: None,
             counted: 0,
+            prepaid: Prepaid::default(),
             sent: 0,
             next_tick: Instant::ZERO,
         })
@@ -468,7 +470,10 @@ impl<S: Socket> Socket for WebRtc<S> {
             if !is_tab(transmit.to) && payload.is_some_and(|it| !TrackerMessage::is_copy(it)) {
                 tracker_bytes += transmit.ip_len();
             }
-            self.counted += transmit.ip_len() as u64;
+            match payload.is_some() && is_tab(transmit.to) {
+                true => self.prepaid.add(transmit.ip_len()),
+                false => self.counted += transmit.ip_len() as u64,
+            }
             let Transmit { to, datagram, .. } = transmit;
             if let Some(peer) = payload.and_then(TrackerMessage::introduced_peer) {
                 self.send_introduction(now, [peer, to], datagram);
@@ -523,7 +528,8 @@ impl<S: Socket> Socket for WebRtc<S> {
         };
         self.sent = sent;
         // What the node counted and never went out is not owed to it later.
-        used.saturating_sub(std::mem::replace(&mut self.counted, used))
+        let uncounted = used.saturating_sub(std::mem::replace(&mut self.counted, used));
+        self.prepaid.deduct_from(uncounted)
     }
 
     fn sent(&self) -> Option<u64> {

@@ -79,6 +79,28 @@ pub fn parts(mut body: &[u8]) -> Option<Vec<&[u8]>> {
     body.is_empty().then_some(parts)
 }
 
+/// Bytes that a node has counted as sent, and that leave later in a reply. Its driver must not then
+/// charge it for them again.
+#[derive(Default)]
+pub struct Prepaid(u64);
+
+impl Prepaid {
+    /// Some never leave, and must not hide later overhead for long.
+    const MOST: u64 = 128 << 10;
+
+    /// The node has counted so many `bytes` for a [`Mailbox`].
+    pub fn add(&mut self, bytes: usize) {
+        self.0 = (self.0 + bytes as u64).min(Self::MOST);
+    }
+
+    /// What is left to charge of so many bytes that have left `uncounted`.
+    pub fn deduct_from(&mut self, uncounted: u64) -> u64 {
+        let paid = self.0.min(uncounted);
+        self.0 -= paid;
+        uncounted - paid
+    }
+}
+
 /// What a [`Mailbox`] gives for a POST.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Reply {

@@ -331,7 +331,9 @@ impl Tunnel {
     fn introduces_absent_tab(&self, datagram: &[u8]) -> bool {
         let peer = unconnected_payload(datagram).and_then(TrackerMessage::introduced_peer);
         peer.is_some_and(|it| {
-            is_tab(it) && !self.tracker_links.mailboxes.reaches(it, || false) && !self.signalling.is_open(it)
+            is_tab(it)
+                && !self.tracker_links.mailboxes.reaches(it, || false)
+                && !self.signalling.is_open(it)
         })
     }
 
