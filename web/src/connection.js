@@ -38,15 +38,21 @@ export class Connection {
     return Promise.race([described, closed]);
   }
 
-  async #describe(create, { offer, gathers, streams, card }, { addresses, ice }) {
+  async #describe(create, { offer, gathers, streams, card }, network) {
+    const { addresses, ice } = network;
     const peer = (this.#peer = create());
     this.#addChannel();
     const asks = addresses.asksEach;
     const gathered = gathers && addresses.gather(peer, asks);
-    // No answer shows that a card's peer is still there. Its silence is put down to our NAT only if we
-    // chose the call, and have reason to doubt that.
     this.#isParentsCard = card === "parent";
-    const blamesNat = () => !card || (this.#isParentsCard && (asks || this.#public.length === 0));
+    const blamesNat = async () => {
+      if (card === "child") return false;
+      // No answer shows that a card's parent is still there, so its silence counts only with other grounds.
+      if (!gathers || this.#public.length > 0) return !card || asks;
+      // It had no address, and the server may just have been slow to give one.
+      await network.findAddresses();
+      return addresses.known.size === 0;
+    };
     this.#ice = ice.watch(peer, () => this.#public, blamesNat);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });

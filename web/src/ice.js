@@ -82,7 +82,7 @@ export class IceObserver {
         const isChecking = ["new", "checking", "failed"].includes(peer.iceConnectionState);
         if (!isChecking || performance.now() - answered <= CHECK_MS) return;
         this.#hasChecked ||= peer.iceConnectionState !== "new";
-        if (blamesNat()) this.#report("failed");
+        blamesNat().then((isToBlame) => isToBlame && this.#report("failed"));
       },
     };
   }

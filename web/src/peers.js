@@ -118,6 +118,7 @@ export class Peers {
   }
 
   close() {
+    this.usesPeers = () => false;
     this.connections.forEach((it) => it.close());
     this.addresses.stop();
     Object.assign(this.port.worker, { onmessage: null, onerror: null }).terminate();

@@ -244,9 +244,11 @@ impl Posts {
         let (index, flight) = self.land(id)?;
         let line = &mut self.lines[index];
         let (mut wait, mut is_last, mut is_called) = (TimeDelta::ZERO, false, false);
+        let mut is_brief = false;
         for reply in
             datagrams.iter().filter_map(|it| TrackerMessage::parse(unconnected_payload(it)?))
         {
+            is_brief |= matches!(reply, TrackerMessage::BriefOffer(_));
             is_last |= reply.is_last_reply();
             is_called |= matches!(reply, TrackerMessage::PunchRequest { .. });
             wait = wait.max(reply.next_request_after().unwrap_or_default());
@@ -254,11 +256,13 @@ impl Posts {
         if is_last {
             (line.open_until, line.listens_until, line.has_said_last) = (now, now, true);
             self.hand.expire_by(now + TICK);
+            // The viewer may have repeated its announcement while this reply was held.
+            line.requests.retain(|it| it.purpose != Purpose::Child);
         } else {
             let is_kept = wait + Mailbox::LINGER < SOCKET_IDLE_TIMEOUT;
             let kept = if is_kept { wait } else { TimeDelta::ZERO } + Mailbox::LINGER;
             line.open_until = line.open_until.max(now + kept);
-            if let Some(offered) = flight.offered {
+            if let Some(offered) = flight.offered.filter(|_| !is_brief) {
                 line.listens_until = line.listens_until.max(offered + wait - TICK);
             }
         }
@@ -388,6 +392,12 @@ impl Posts {
                 datagrams_of(self.hand.show(now, request.purpose, false), situation.signalling);
         }
         datagrams.push(std::mem::take(&mut request.datagram));
+        // A deck for children serves all the announcements that come with it.
+        while request.purpose == Purpose::Child
+            && let Some(place) = line.requests.iter().position(|it| it.purpose == Purpose::Child)
+        {
+            datagrams.push(line.requests.remove(place).datagram);
+        }
         Some((request, datagrams))
     }
 

@@ -134,7 +134,8 @@ fn a_join_in_a_rush_shows_its_cards_twice_and_then_holds_and_asks_nothing() {
     let named = [introduce(true, 0, tab(1)), introduce(true, 1, tab(2)), response(Admitted, 0)];
     assert!(page.reply(&join, &named).is_none());
 
-    let room = page.send(&[announce(40)]).unwrap();
+    let room = page.send(&[announce(40), announce(40)]).unwrap();
+    assert!(page.send(&[announce(40)]).is_none(), "a repeat while the reply is held");
     assert_eq!(room.numbers(), Vec::from_iter(12..26));
     let last = [response(LastAnnounceAck, 1), introduce(false, 12, tab(3))];
     assert!(page.reply(&room, &last).is_none());
