@@ -550,7 +550,8 @@ impl Tunnel {
         self.take_steps(now, wire);
         let mut channel = is_taken.then(|| Channel::new(tab, false))?;
         channel.negotiate(self.carrier, carrier);
-        Some(self.channels.entry(tab).insert_entry(channel).into_mut())
+        self.channels.insert(tab, channel);
+        self.channels.get_mut(&tab)
     }
 
     /// Has a tab connect to a `tracker` before there is anything to send.
