@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::PostStep;
+use super::post_step::{PostStep, Purpose};
 use crate::wire::{Card, Deck, Description};
 use crate::{Instant, TimeDelta};
 
@@ -23,15 +23,6 @@ pub enum Mapping {
     Changed,
     /// No server has answered, so the card has only local addresses.
     Unknown,
-}
-
-/// Whom a card is for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// This end will be the DTLS client.
-    Parent,
-    /// This end will be the DTLS server.
-    Child,
 }
 
 struct Held {

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use super::back_off::BackOff;
-use super::hand::{Hand, Mapping, Purpose};
+use super::hand::{Hand, Mapping};
+use super::post_step::{Pairing, PostStep, Purpose};
 use super::{Mailbox, Post, SOCKET_IDLE_TIMEOUT, SignalKind, Signalling, is_signal, put_part};
 use crate::connection::{unconnected_datagram, unconnected_payload};
 use crate::wire::{Deck, Description, Introduction, TrackerMessage};
@@ -26,51 +27,6 @@ const LANES_A_CHILD: usize = 3;
 const FEW_CARDS: usize = 12;
 /// So many datagrams and bytes may wait for one tracker. With their decks, they fit a [`Post`].
 const MOST_WAITING: (usize, usize) = (32, 4_000);
-
-/// What the driver is to do.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum PostStep {
-    /// Make a peer connection with this id and an offer, and [say](Posts::on_card) what came of it.
-    MakeCard(u32, Purpose),
-    /// Close one that has no peer.
-    DropCard(u32),
-    /// Give one its peer.
-    Pair(Box<Pairing>),
-    /// Make a request, and give its [reply](Posts::on_reply) or its [failure](Posts::on_failure).
-    Post {
-        /// Never used again.
-        id: u32,
-        /// Whom it is for.
-        tracker: SocketAddr,
-        /// How long the reply may be held.
-        hold: TimeDelta,
-        /// The rest of the body: see [`parts`](super::parts).
-        parts: Vec<u8>,
-    },
-    /// Send a datagram on the channel to this origin.
-    Send(SocketAddr, Vec<u8>),
-    /// Give up the request with this id.
-    Abort(u32),
-    /// Call [`Role::on_tracker_connected`](crate::Role::on_tracker_connected), since datagrams may have been dropped.
-    Connected(SocketAddr),
-    /// A new connection to this tracker has failed.
-    Refused(SocketAddr),
-}
-
-/// A card, and the description that it is to take as its answer. [`Signalling`] has the call already.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Pairing {
-    /// The card's id.
-    pub card: u32,
-    /// What the peer is to us.
-    pub purpose: Purpose,
-    /// The address by which the node knows the peer.
-    pub peer: SocketAddr,
-    /// Our card.
-    pub ours: Description,
-    /// The peer's.
-    pub theirs: Description,
-}
 
 /// What the rest of a tab knows.
 #[derive(Clone, Copy)]
