@@ -1239,6 +1239,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5051. Three ways past the edge's budget](5051-three-ways-past-the-budget.md)
 - [5052. What the copy is sure of](5052-what-the-copy-is-sure-of.md)
 - [5053. A lag that viewers can see](5053-a-lag-that-viewers-can-see.md)
+- [5150. One STUN exchange](5150-one-stun-exchange.md)
+- [5151. Cards in the page](5151-cards-in-the-page.md)
+- [5152. Parents before the core](5152-parents-before-the-core.md)
 - [5300. Queued beside spare upload](5300-queued-beside-spare-upload.md)
 - [5301. Room for joins on a small origin](5301-room-for-joins.md)
 - [5302. Thin lines and carriers in a league](5302-thin-lines-and-carriers-in-a-league.md)
