@@ -21,7 +21,7 @@ use self::parts::Parts;
 
 /// For a stream with no program clock.
 const MAX_BYTES: usize = 16 << 20;
-/// Segments in the playlist. Twice as many are kept, for players that hold an older playlist.
+/// Segments in the playlist. Up to twice as many are kept, for players that hold an older playlist.
 const LISTED: usize = 12;
 /// Some players keep a segment's number in 31 bits.
 const FIRST_NUMBERS: u64 = 1 << 30;
@@ -196,7 +196,8 @@ impl Segmenter {
         if self.done.len() == 2 * LISTED {
             self.done.pop_front();
         }
-        let (breaks, bytes) = (breaks + u64::from(follows_break), std::mem::take(&mut self.open));
+        let (breaks, bytes) = (breaks + u64::from(follows_break), self.open.as_slice().into());
+        self.open.clear();
         self.done.push_back(Segment {
             number,
             breaks,
@@ -204,10 +205,30 @@ impl Segmenter {
             begins_at_keyframe: std::mem::take(&mut self.open_begins_at_keyframe),
             start,
             duration,
-            bytes: bytes.into(),
+            bytes,
             parts,
         });
         self.lengths.settle(self.done.iter().map(|it| it.duration));
+    }
+
+    /// Drops the segments that no newcomer needs, except from the number `wanted` on. See journal 5253.
+    pub fn trim(&mut self, wanted: u64) {
+        let latest = self.next_start().saturating_sub(self.lengths.hold_back());
+        let mut early = self.done.iter().take((self.done.len() + 1).saturating_sub(HELD_BACK));
+        let start = early.rposition(|it| it.starting_point(latest).is_some());
+        let mut spare = start.unwrap_or(0).max(self.done.len().saturating_sub(LISTED));
+        while spare > 0
+            && self.done[0].number < wanted
+            && self.lengths.is_enough_to_start(self.done.len() - 1)
+        {
+            self.done.pop_front();
+            spare -= 1;
+        }
+    }
+
+    /// The first segment that a playlist may have named, if it was made while the one numbered `next` was growing.
+    pub fn first_listed_before(next: u64) -> u64 {
+        next.saturating_sub(LISTED as u64)
     }
 
     /// The number of the segment that is growing.

@@ -48,6 +48,16 @@ struct Player {
     first: u64,
     /// How many segments there were when it was last given each playlist.
     listed: BTreeMap<Option<u8>, u64>,
+    /// The segment that it last asked for.
+    fetched: Option<u64>,
+}
+
+impl Player {
+    /// The first segment that it may yet ask for. One that has been paused goes on from where it was.
+    fn first_wanted(&self) -> u64 {
+        let listed = self.listed.values().max().map_or(0, |&it| Segmenter::first_listed_before(it));
+        listed.min(self.fetched.unwrap_or(0))
+    }
 }
 
 #[derive(Default)]
@@ -78,6 +88,8 @@ impl HlsFeed {
 
     fn on_video(&mut self, now: Instant, deadline: Instant) -> &mut Segmenter {
         self.advance(now);
+        let wanted = self.players.values().map(Player::first_wanted).min();
+        self.segments.trim(wanted.unwrap_or(u64::MAX));
         (self.last_video, self.fresh_until) = (Some(now), Some(deadline));
         &mut self.segments
     }
@@ -146,7 +158,7 @@ impl HlsFeed {
         let playlist = self.segments.playlist_from(first)?;
         if self.players.len() < MAX_PLAYERS {
             let listed = [(poll.variant, next)].into();
-            self.players.insert(poll.player, Player { heard: now, first, listed });
+            self.players.insert(poll.player, Player { heard: now, first, listed, fetched: None });
         }
         Some(playlist)
     }
@@ -172,6 +184,7 @@ impl HlsFeed {
         let mut least = self.first_fresh;
         if let Some(player) = self.players.get_mut(&player) {
             (player.heard, least) = (now, least.min(player.first));
+            player.fetched = Some(number);
         }
         (number >= least).then_some(bytes)
     }
@@ -196,7 +209,7 @@ mod tests {
     }
 
     impl Rig {
-        /// After 10 s of video, which make segments 0 to 9.
+        /// After 10 s of video, which make segments 0 to 9. With no player, those before 5 have been dropped.
         fn new() -> Self {
             Self::with(Segmenter::default(), 1)
         }
@@ -252,15 +265,15 @@ mod tests {
     #[test]
     fn only_a_player_that_sat_through_a_break_is_told_of_the_video_before_it() {
         let mut rig = Rig::new();
-        assert_eq!(rig.poll(1), Some((0..9).collect()));
+        assert_eq!(rig.poll(1), Some((5..9).collect()));
         rig.now += STALL;
         for _ in 0..10 {
-            assert_eq!(rig.poll(1), Some((0..10).collect()));
+            assert_eq!(rig.poll(1), Some((5..10).collect()));
         }
         assert!(!rig.gets(2, 9) && rig.gets(1, 9));
         rig.play(4);
         assert_eq!(rig.poll(2), Some((10..13).collect()));
-        assert_eq!(rig.poll(1), Some((1..13).collect()));
+        assert_eq!(rig.poll(1), Some((5..13).collect()));
     }
 
     #[test]
@@ -292,13 +305,34 @@ mod tests {
     #[test]
     fn a_player_that_minds_repeats_is_held_through_a_break_and_keeps_its_place() {
         let mut rig = Rig::new();
-        assert_eq!(rig.poll(EXOPLAYER), Some((0..9).collect()));
-        assert_eq!(rig.poll(EXOPLAYER), Some((0..10).collect()));
+        assert_eq!(rig.poll(EXOPLAYER), Some((5..9).collect()));
+        assert_eq!(rig.poll(EXOPLAYER), Some((5..10).collect()));
         assert_eq!(rig.poll(EXOPLAYER), None);
         rig.play(4);
-        assert_eq!(rig.poll(EXOPLAYER), Some((1..13).collect()));
+        assert_eq!(rig.poll(EXOPLAYER), Some((5..13).collect()));
         rig.feed.end();
         assert!(rig.poll(EXOPLAYER).is_some() && rig.poll(EXOPLAYER).is_some());
+    }
+
+    #[test]
+    fn segments_are_kept_only_while_a_newcomer_or_a_player_may_ask_for_them() {
+        let mut rig = Rig::new();
+        let held =
+            |rig: &Rig| (0..99).filter(|&it| rig.feed.segments.segment(it).is_some()).count();
+        rig.play(30);
+        assert_eq!(held(&rig), 4);
+        let first = rig.poll(1).unwrap()[0];
+        assert!(rig.gets(1, first));
+        // It is paused, and goes on polling.
+        for _ in 0..18 {
+            rig.play(1);
+            rig.poll(1);
+        }
+        assert!(rig.gets(1, first + 1));
+        let listed = rig.poll(1).unwrap();
+        assert!(rig.gets(1, listed[11]));
+        rig.play(2);
+        assert!(rig.gets(1, listed[0]) && held(&rig) == 14);
     }
 
     #[test]
@@ -326,7 +360,7 @@ mod tests {
 
     #[test]
     fn the_end_brings_no_old_video_back() {
-        for (pause, listed) in [(0, 10), (55, 0)] {
+        for (pause, listed) in [(0, 5), (55, 0)] {
             let mut rig = Rig::new();
             rig.now += TimeDelta::secs(pause);
             rig.feed.end();
