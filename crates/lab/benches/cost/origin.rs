@@ -3,6 +3,8 @@
 //! Its children book and pull as viewers do, over real links, but decode nothing. What it sends is
 //! counted as they read it, so a machine too busy to read in time can overstate the peak.
 //!
+//! `ORIGIN_GBIT`, `STREAM_KBPS`, `ORIGIN_CHILDREN` and `CHILD_THREADS` change its size.
+//!
 //! An origin sends only what its audience needs. So they tell its tracker that they can upload nothing.
 
 use std::io::Write;
@@ -25,8 +27,8 @@ use swarmcast_proto::{
     StreamUrl, TimeDelta, UDP_OVERHEAD,
 };
 
-use crate::Fallible;
 use crate::server::Server;
+use crate::{Fallible, setting};
 
 const STREAM: &str = r#"
 duration_s = 120
@@ -34,13 +36,11 @@ stream = { bitrate_kbps = 2000 }
 origin = { cap_kbps = 1_000_000, region = "here" }
 network = { loss = 0, regions = ["here"], rtt_ms = [[0]] }
 "#;
-const CAP_BYTES: f64 = 1e9 / 8.0;
 const WARM_UP: TimeDelta = TimeDelta::secs(3);
 const SETTLED: TimeDelta = TimeDelta::secs(10);
 const END: TimeDelta = TimeDelta::secs(22);
 /// About as many as such an origin has slots for.
-const CHILDREN_EACH: i64 = 240;
-const THREADS: usize = 6;
+const CHILDREN: u32 = 1_440;
 const REPORT_EVERY: TimeDelta = TimeDelta::millis(100);
 const ANNOUNCE_EVERY: TimeDelta = TimeDelta::secs(1);
 const BIN: TimeDelta = TimeDelta::millis(10);
@@ -49,9 +49,10 @@ const BIN: TimeDelta = TimeDelta::millis(10);
 pub fn broadcast(folder: &Path) -> Fallible<(Server, StreamKey)> {
     let data = folder.join("data");
     let arguments = ["origin", "--input", "-", "--data", data.to_str().ok_or("an odd path")?];
-    let mut origin = Server::start(&arguments, &folder.join("log"))?;
+    let mut origin = Server::with_cap(&arguments, setting("ORIGIN_GBIT", 1), &folder.join("log"))?;
     let (mut input, began) = (origin.process.stdin.take().expect("it is piped"), clock::now());
-    let source = Source::new(&STREAM.parse()?);
+    let source =
+        Source::new(&STREAM.replace("2000", &setting("STREAM_KBPS", 2_000).to_string()).parse()?);
     thread::spawn(move || {
         (0..source.frames()).try_for_each(|frame| {
             thread::sleep(clock::until(began + (Source::time_of(frame) - Instant::ZERO)));
@@ -75,13 +76,13 @@ pub fn measure() -> Fallible {
     let meter = Meter { began, bins: &bins };
     let cores = thread::scope(|scope| -> Fallible<f64> {
         let flock = || scope.spawn(move || run_children(stream, contact, meter));
-        let flocks: Vec<_> = repeat_with(flock).take(THREADS).collect();
+        let flocks: Vec<_> = repeat_with(flock).take(threads()).collect();
         thread::sleep(clock::until(began + SETTLED));
         let before = origin.cpu_s()?;
         flocks.into_iter().try_for_each(|flock| flock.join().expect("children do not panic"))?;
         Ok((origin.cpu_s()? - before) / (END - SETTLED).as_secs_f64())
     })?;
-    let bins: Vec<_> = bins.into_iter().map(|bin| bin.into_inner() as f64 / CAP_BYTES).collect();
+    let bins: Vec<_> = bins.into_iter().map(|bin| bin.into_inner() as f64 * 8e-9).collect();
     let seconds = bins.windows(bin_of(TimeDelta::secs(1))).map(|second| second.iter().sum());
     println!(
         "origin:  {:.1}% of 1 Gbit/s on {cores:.2} cores, {:.1}% in its busiest second \
@@ -128,8 +129,9 @@ pub fn ask_for_parents(origin: SocketAddr) -> Fallible<PeerResponse> {
 
 fn run_children(stream: StreamKey, origin: PeerAddress, meter: Meter) -> Fallible {
     let mut children = Vec::new();
-    for nth in 0..CHILDREN_EACH {
-        let next_report = clock::now() + TimeDelta::secs(2) / CHILDREN_EACH * nth;
+    let each = i64::from(setting("ORIGIN_CHILDREN", CHILDREN)) / threads() as i64;
+    for nth in 0..each {
+        let next_report = clock::now() + TimeDelta::secs(2) / each * nth;
         let child = Child {
             origin,
             meter,
@@ -149,6 +151,10 @@ fn run_children(stream: StreamKey, origin: PeerAddress, meter: Meter) -> Fallibl
         thread::sleep(clock::until(next_round));
     }
     Ok(())
+}
+
+fn threads() -> usize {
+    setting("CHILD_THREADS", 6) as usize
 }
 
 fn bin_of(elapsed: TimeDelta) -> usize {
