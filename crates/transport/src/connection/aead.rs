@@ -1,17 +1,21 @@
 //! ChaCha20-Poly1305, by `ring`'s assembly where there is any, and in portable Rust in WebAssembly.
+//! AES-256-GCM, by `ring` alone.
 //!
 //! The portable crate took a third of a busy origin's time (`journal/32-cost.md`).
 
 #[cfg(not(target_family = "wasm"))]
-pub use assembly::{open, seal};
+pub use assembly::{Aes, open, seal};
 #[cfg(target_family = "wasm")]
-pub use portable::{open, seal};
+pub use {
+    no_aes::Aes,
+    portable::{open, seal},
+};
 
 type Key = [u8; 32];
 type Nonce = [u8; 12];
 type Tag = [u8; super::cipher::TAG_LEN];
 
-const SHORT: &str = "a datagram is far below ChaCha20's length limit";
+const SHORT: &str = "a datagram is far below the cipher's length limit";
 
 #[cfg(not(target_family = "wasm"))]
 mod assembly {
@@ -27,15 +31,85 @@ mod assembly {
 
     /// Encrypts `body` in place, and returns a tag that covers `header` too.
     pub fn seal(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
-        let nonce = aead::Nonce::assume_unique_for_key(nonce);
-        let tag = cipher(key).seal_in_place_separate_tag(nonce, Aad::from(header), body);
-        tag.expect(SHORT).as_ref().try_into().expect("a tag has 16 bytes")
+        seal_with(&cipher(key), nonce, header, body)
     }
 
     /// Decrypts `body` in place, and returns whether `tag` is right.
     pub fn open(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8], tag: Tag) -> bool {
+        open_with(&cipher(key), nonce, header, body, tag)
+    }
+
+    fn seal_with(key: &LessSafeKey, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
+        let nonce = aead::Nonce::assume_unique_for_key(nonce);
+        let tag = key.seal_in_place_separate_tag(nonce, Aad::from(header), body);
+        tag.expect(SHORT).as_ref().try_into().expect("a tag has 16 bytes")
+    }
+
+    fn open_with(
+        key: &LessSafeKey,
+        nonce: Nonce,
+        header: &[u8],
+        body: &mut [u8],
+        tag: Tag,
+    ) -> bool {
         let (nonce, header) = (aead::Nonce::assume_unique_for_key(nonce), Aad::from(header));
-        cipher(key).open_in_place_separate_tag(nonce, header, tag.into(), body, 0..).is_ok()
+        key.open_in_place_separate_tag(nonce, header, tag.into(), body, 0..).is_ok()
+    }
+
+    /// A key for AES-256-GCM, with its tables.
+    pub struct Aes(LessSafeKey);
+
+    impl Aes {
+        /// Whether this processor has instructions for it. It then takes a third of ChaCha20-Poly1305's time.
+        pub fn is_fast() -> bool {
+            #[cfg(target_arch = "x86_64")]
+            return is_x86_feature_detected!("aes") && is_x86_feature_detected!("pclmulqdq");
+            #[cfg(target_arch = "aarch64")]
+            return std::arch::is_aarch64_feature_detected!("aes");
+            #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+            return false;
+        }
+
+        /// `None` in a browser.
+        pub fn new(key: &Key) -> Option<Self> {
+            UnboundKey::new(&aead::AES_256_GCM, key).ok().map(LessSafeKey::new).map(Self)
+        }
+
+        /// As [`seal`].
+        pub fn seal(&self, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
+            seal_with(&self.0, nonce, header, body)
+        }
+
+        /// As [`open`].
+        pub fn open(&self, nonce: Nonce, header: &[u8], body: &mut [u8], tag: Tag) -> bool {
+            open_with(&self.0, nonce, header, body, tag)
+        }
+    }
+}
+
+#[cfg(target_family = "wasm")]
+#[expect(missing_docs, reason = "it stands in for the native type")]
+mod no_aes {
+    use super::{Key, Nonce, Tag};
+
+    pub enum Aes {}
+
+    impl Aes {
+        pub fn is_fast() -> bool {
+            false
+        }
+
+        pub fn new(_: &Key) -> Option<Self> {
+            None
+        }
+
+        pub fn seal(&self, _: Nonce, _: &[u8], _: &mut [u8]) -> Tag {
+            match *self {}
+        }
+
+        pub fn open(&self, _: Nonce, _: &[u8], _: &mut [u8], _: Tag) -> bool {
+            match *self {}
+        }
     }
 }
 

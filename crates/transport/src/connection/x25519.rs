@@ -6,17 +6,27 @@ use snow::types::{Dh, Random};
 
 type Key = [u8; 32];
 
+/// The top bit of a public key's last byte. X25519 ignores it and Noise authenticates it, so it can carry a flag.
+const MARK: u8 = 0x80;
+
+/// Whether the public key that begins a handshake's `message` has its spare bit set.
+pub(super) fn is_marked<const N: usize>(message: &[u8; N]) -> bool {
+    message[size_of::<Key>() - 1] & MARK != 0
+}
+
 /// A secret for `snow`. The public key of one that is [set](Dh::set) is left out, since we know our own.
 pub(super) struct KeyPair {
     secret: Key,
     public: Key,
     /// The public key of the only secret that will be set.
     own_public: Key,
+    /// Whether a key that is generated is [marked](is_marked).
+    marks: bool,
 }
 
 impl KeyPair {
-    pub fn new(own_public: Key) -> Self {
-        Self { secret: [0; 32], public: [0; 32], own_public }
+    pub fn new(own_public: Key, marks: bool) -> Self {
+        Self { secret: [0; 32], public: [0; 32], own_public, marks }
     }
 }
 
@@ -41,6 +51,7 @@ impl Dh for KeyPair {
     fn generate(&mut self, rng: &mut dyn Random) -> Result<(), snow::Error> {
         rng.try_fill_bytes(&mut self.secret)?;
         self.public = public_key(&self.secret);
+        self.public[size_of::<Key>() - 1] |= if self.marks { MARK } else { 0 };
         Ok(())
     }
 
