@@ -76,3 +76,14 @@ fn hundreds_of_children_get_their_packets_in_runs_of_up_to_eight() {
     assert_eq!(runs, [&[8, 1][..], &[3; 500], &[2]].concat());
     assert!(packets.iter().filter(|it| it.0 == 0).map(|it| it.1.left).eq((0..10).rev()));
 }
+
+#[test]
+fn fewer_children_get_runs_too_if_they_have_booked_enough() {
+    let longest_run = |children| {
+        let mut rig = Rig::new(20_000, &vec![30; children]);
+        rig.publish(1);
+        rig.run(SECOND);
+        rig.packets().chunk_by(|one, next| one.0 == next.0).map(<[_]>::len).max()
+    };
+    assert_eq!([100, 300].map(longest_run), [Some(1), Some(8)]);
+}
