@@ -38,9 +38,6 @@ impl Mesh {
         if self.is_stale(now) && !self.parents.is_yielding {
             need.parents = need.parents.max(FRESH_PARENTS);
         }
-        if self.parents.ration.left() == 0 {
-            need = selection::Need { parents: 0, urgent: false };
-        }
         // An origin that has fallen silent may be back already, with a new key.
         let (mut is_child, mut is_heard) = ([false; 2], [false; 2]);
         for (_, origin) in self.parents.iter().filter(|(_, it)| it.is_origin()) {

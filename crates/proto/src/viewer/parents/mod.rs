@@ -1,7 +1,6 @@
 //! The neighbours that a viewer receives from.
 
 pub(super) mod bookings;
-mod dial_ration;
 mod link_policy;
 pub(super) mod parent;
 mod rtt;
@@ -12,7 +11,6 @@ mod upstream_budget;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use self::dial_ration::DialRation;
 use self::link_policy::LinkPolicy;
 pub(super) use self::parent::PathReport;
 use self::parent::{Parent, Place};
@@ -62,7 +60,6 @@ pub(super) struct Parents {
     own_link: LinkProfile,
     policy: LinkPolicy,
     upstream: UpstreamBudget,
-    pub ration: DialRation,
     can_wait: bool,
     is_winding_down: bool,
     /// We are beyond the swarm's capacity for now, so we keep our parents but take nothing from them.
@@ -93,7 +90,6 @@ impl Parents {
             own_link,
             policy: LinkPolicy::new(all_params, own_link, [].into_iter(), 0),
             upstream: UpstreamBudget::new(params, own_link, ASSUMED_BITRATE),
-            ration: DialRation::new(),
             can_wait: false,
             is_winding_down: false,
             is_yielding: false,
@@ -459,10 +455,10 @@ impl Parents {
         self.select(|it| IpPrefix::of(it.contact().address) == Some(prefix)).len() >= LEAST_SHARE
     }
 
-    /// How many more handshakes our uplink and our processor could take now.
+    /// How many more handshakes our uplink could take now.
     fn spare_handshakes(&self) -> usize {
         let connecting = self.select(|it| !it.is_connected()).len();
-        self.upstream.handshakes(self.can_wait).saturating_sub(connecting).min(self.ration.left())
+        self.upstream.handshakes(self.can_wait).saturating_sub(connecting)
     }
 
     pub fn has_banned(&self, key: PeerKey) -> bool {
@@ -491,7 +487,6 @@ impl Parents {
             return;
         };
         let Some(conn) = net.connect(contact) else { return };
-        self.ration.on_dialled();
         net.log(Diagnostic::ParentConnecting { peer: contact.address, is_origin });
         if slot.index() == self.slots.len() {
             self.slots.push(None);
