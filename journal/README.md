@@ -1242,6 +1242,12 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5150. One STUN exchange](5150-one-stun-exchange.md)
 - [5151. Cards in the page](5151-cards-in-the-page.md)
 - [5152. Parents before the core](5152-parents-before-the-core.md)
+- [5250. Opening trackers ahead](5250-opening-trackers-ahead.md)
+- [5251. Overload](5251-overload.md)
+- [5252. An app's tick](5252-an-apps-tick.md)
+- [5253. An app's memory](5253-an-apps-memory.md)
+- [5254. AES, and runs at the origin](5254-aes-and-runs.md)
+- [5255. The wire's cost](5255-the-wires-cost.md)
 - [5300. Queued beside spare upload](5300-queued-beside-spare-upload.md)
 - [5301. Room for joins on a small origin](5301-room-for-joins.md)
 - [5302. Thin lines and carriers in a league](5302-thin-lines-and-carriers-in-a-league.md)
