@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use swarmcast_media::MediaTime;
+
 use crate::log::input::Session;
 
 use super::gaps::prompt_spans;
@@ -20,7 +22,9 @@ pub fn date_as_made(groups: &mut [Group]) {
 pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
     let name = |group: &Group| match group.id.take {
         Take::Saved { session, .. } => {
-            Some((Session::feed_of(session), group.due?.ticks(), group.picture))
+            // Each session counts from its own start how often the timestamps have wrapped.
+            let due = group.due?.ticks_after(MediaTime::from_ticks(0));
+            Some((Session::feed_of(session), due, group.picture))
         }
         _ => None,
     };
