@@ -101,7 +101,8 @@ pub fn read(snapshot: &Snapshot, reading: &mut Reading) {
             crate::quantity::megabits(kept_of_edge)
         ),
     };
-    reading.warnings.extend((!is_heard).then(|| Warning {
+    // Heartbeats end with the broadcast.
+    reading.warnings.extend((!is_heard && !snapshot.is_replay).then(|| Warning {
         code: "no_partner",
         text: format!(
             "The other origin, {name}, is not heard. Check that it runs, with the same key, and \
