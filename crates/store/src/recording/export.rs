@@ -135,8 +135,8 @@ fn say(note: &str) {
 }
 
 const SHORT: &str = "the export is written, but lacks some of what was saved; keep the data folder";
-const UNLIKE_DELAYS: &str =
-    "Where another encoder took over, a moment may come twice if its delay was not the same.";
+const UNLIKE_DELAYS: &str = "Where another encoder took over, a moment may come twice if its delay \
+    was not the same, or a few seconds if it sent a backlog.";
 const ONE_STREAM: &str = "some of the video needs a file of its own; name a file with --output";
 
 /// What a file has, and anything more to say of it.
