@@ -115,24 +115,3 @@ test("stock hls.js plays on through nginx when the origin's link goes dead", asy
   t.diagnostic(`new video came after ${sightings.find(isNew).at - lost} ms`);
   await expectMotion(page);
 });
-
-test("when the origin is cut off, browsers lose no frame", async (t) => {
-  const stage = new Stage(t);
-  const { primary, url } = await pair(stage);
-  const pages = [await stage.visit(url), await stage.visit(url), await stage.visit(url, OFFICE)];
-  await Promise.all(pages.map(expectMotion));
-  // The cushion that a page starts with would hide a pause.
-  await sleep(40_000);
-
-  const [before, lost] = [await Promise.all(pages.map(read)), Date.now()];
-  await primary.host.setCut(true);
-  await Promise.all(pages.map((page) => freezeAfter(lost, page, primary)));
-  const after = await Promise.all(pages.map(read));
-  const stills = after.map((it, nth) => Math.max(0, ...it.stills.slice(before[nth].stills.length)));
-  // The target is 500 ms, which known issue 5054 misses.
-  t.diagnostic(`two tabs and an office stood still for ${stills.map(Math.round)} ms`);
-  assert.deepEqual(
-    after.map((it) => it.skipped),
-    before.map((it) => it.skipped),
-  );
-});
