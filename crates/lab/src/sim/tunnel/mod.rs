@@ -320,7 +320,7 @@ impl Tunnel {
             self.signalling.connect(now, to, datagram, cause);
         } else if let Some(page) = &mut self.page {
             if !is_tab(to) && real.port() == self.origins[0].port() {
-                page.posts.send(now, to, datagram);
+                page.send(now, to, datagram);
             }
         } else {
             self.tracker_links.send(now, to, datagram);

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use swarmcast_proto::Instant;
+use swarmcast_proto::connection::unconnected_payload;
 use swarmcast_proto::webrtc::{Mapping, Pairing, PostStep, Posts, Signalling, Situation, parts};
+use swarmcast_proto::wire::TrackerMessage;
 
 use super::gathering::{Gathering, Name};
 use super::requests::Requests;
@@ -34,6 +36,8 @@ pub struct Page {
     pub cards: Vec<(u32, u32)>,
     /// The trackers that it has connected to, and that the node has yet to be told of.
     pub connected: Vec<SocketAddr>,
+    /// Its first POST stands for the one by which a real page asks an edge for a quick start.
+    starts_quickly: bool,
     /// What is left of the last reply.
     inbox: VecDeque<(SocketAddr, Vec<u8>)>,
 }
@@ -51,7 +55,18 @@ impl Page {
             choice: TrackerChoice { trackers: [origin; 2], is_rush: false },
             cards: Vec::new(),
             connected: Vec::new(),
+            starts_quickly: world.edge().is_some() && !world.scenario.origin.tickets,
             inbox: VecDeque::new(),
+        }
+    }
+
+    /// A real core asks for the time only once the page's own first POST has been answered. Otherwise it
+    /// would take the handshakes for its round trip, and never find that its line is full.
+    pub fn send(&mut self, now: Instant, tracker: SocketAddr, datagram: &[u8]) {
+        let is_first = self.starts_quickly && self.requests.seen_as.is_none();
+        if !(is_first && unconnected_payload(datagram).is_some_and(TrackerMessage::is_time_request))
+        {
+            self.posts.send(now, tracker, datagram);
         }
     }
 
