@@ -1243,6 +1243,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5150. One STUN exchange](5150-one-stun-exchange.md)
 - [5151. Cards in the page](5151-cards-in-the-page.md)
 - [5152. Parents before the core](5152-parents-before-the-core.md)
+- [5200. Where a storm's time goes, before and after cards](5200-where-a-storms-time-goes.md)
+- [5201. Cards in the simulator, and the slowest joins](5201-cards-in-the-simulator.md)
 - [5250. Opening trackers ahead](5250-opening-trackers-ahead.md)
 - [5251. Overload](5251-overload.md)
 - [5252. An app's tick](5252-an-apps-tick.md)
