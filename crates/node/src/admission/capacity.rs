@@ -86,10 +86,6 @@ impl Capacity {
         now - self.refused < CALM_TIME
     }
 
-    pub fn is_behind(&self) -> bool {
-        self.standing_delay_s() > TARGET_DELAY.as_secs_f64()
-    }
-
     pub fn on_unlimited_caller(&mut self) {
         self.surplus += 1.0;
         self.proven += PROVING_TIME.as_secs_f64().recip();

@@ -96,12 +96,6 @@ impl Admission {
         self.state.lock().capacity.is_shedding(now)
     }
 
-    /// Whether it is [shedding](Self::is_shedding), and work is still waiting too long.
-    pub fn is_swamped(&self, now: Instant) -> bool {
-        let capacity = &self.state.lock().capacity;
-        capacity.is_shedding(now) && capacity.is_behind()
-    }
-
     /// Counts a visit that will download so many `bytes`, or says after how long to come back.
     pub fn admit_visit(
         &self,

@@ -100,20 +100,6 @@ fn a_busy_server_that_has_kept_up_for_seconds_is_not_cut_back_to_the_first_limit
 }
 
 #[test]
-fn a_server_is_swamped_from_its_first_refusal_until_it_has_caught_up() {
-    let mut server = Server { backlog_ms: 1e6, ..Server::new() };
-    let is_swamped_after = |server: &mut Server, span: std::ops::Range<u32>, newcomers| {
-        span.clone().for_each(|ms| _ = server.step(ms, newcomers));
-        server.admission.is_swamped(at(span.end))
-    };
-    assert!(!is_swamped_after(&mut server, 0..1_000, 0));
-    assert!(is_swamped_after(&mut server, 1_000..2_000, 8));
-    assert!(is_swamped_after(&mut server, 2_000..20_000, 0));
-    server.backlog_ms = 0.0;
-    assert!(!is_swamped_after(&mut server, 20_000..20_100, 0));
-}
-
-#[test]
 fn viewers_and_the_edge_get_in_through_a_crowd() {
     let mut server = Server::new();
     (0..10_000).for_each(|number| server.admission.remember(host(number)));

@@ -238,11 +238,6 @@ impl Connection {
         self.worker.pace.need_for_batching()
     }
 
-    /// Whether a read may give anything. Asking this is far cheaper than reading by way of TLS.
-    pub fn poll_readable(&self, context: &mut Context<'_>) -> Poll<()> {
-        self.stream.poll_read_ready(context).map(drop)
-    }
-
     /// The least round trip so far, where the kernel tells it.
     pub fn min_rtt(&self) -> Option<TimeDelta> {
         os::tcp_info((&self.stream).into()).map(|it| it.min_rtt)

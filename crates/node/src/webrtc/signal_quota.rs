@@ -37,11 +37,6 @@ impl SignalQuota {
         self.expected.push_back(session);
     }
 
-    /// Whether any of its offers has had no answer.
-    pub fn expects_answers(&self) -> bool {
-        !self.expected.is_empty()
-    }
-
     /// Whether a signal of this `kind` may go to the tab `from` there. If so, it is counted.
     ///
     /// The first answer to each of its offers always may. The source of any other answer may be

@@ -10,30 +10,26 @@ use swarmcast_node::{Class, Egress, SignalQuota, TabSockets, clock};
 use swarmcast_proto::Preparer;
 use swarmcast_proto::webrtc::{is_signal, with_distance};
 
-use super::batching::Urgency;
 use super::inbox::{Inbox, Sender};
 use super::mailboxes::{Mailboxes, Tab};
 use crate::tcp::Connection;
 
 /// One stream's. Clones share it.
 #[derive(Clone)]
-pub(super) struct Door(pub Arc<Shared>);
-
-pub(super) struct Shared {
-    pub mailboxes: Mailboxes,
-    pub sockets: super::socket_boxes::Mailboxes,
-    pub inbox: Mutex<Inbox<(SocketAddr, Option<Arc<Tab>>)>>,
+pub(super) struct Door {
+    pub mailboxes: Arc<Mailboxes>,
+    inbox: Arc<Mutex<Inbox<Arc<Tab>>>>,
     /// Whose datagrams the driver is handling, once for each.
-    in_turn: Mutex<Vec<Arc<Tab>>>,
-    pub preparer: Mutex<Option<Preparer>>,
-    pub driver: Waker,
-    pub egress: Egress,
+    in_turn: Arc<Mutex<Vec<Arc<Tab>>>>,
+    preparer: Arc<Mutex<Option<Preparer>>>,
+    driver: Waker,
+    egress: Egress,
 }
 
 impl Door {
     pub fn new(driver: Waker, egress: Egress) -> Self {
-        let (mailboxes, sockets, inbox, in_turn, preparer) = Default::default();
-        Self(Arc::new(Shared { mailboxes, sockets, inbox, in_turn, preparer, driver, egress }))
+        let (mailboxes, inbox, in_turn, preparer) = Default::default();
+        Self { mailboxes, inbox, in_turn, preparer, driver, egress }
     }
 
     /// Queues the `datagrams` that have come from a `tab` on this `connection`, with no other's between them.
@@ -42,7 +38,7 @@ impl Door {
             return;
         }
         tab.prepare_once(|| {
-            let preparer = self.0.preparer.lock().clone();
+            let preparer = self.preparer.lock().clone();
             preparer.is_some_and(|prepare| datagrams.iter().any(|it| prepare(it)))
         });
         let (now, rtt) = (clock::now(), *tab.rtt.get_or_init(|| connection.min_rtt()));
@@ -51,10 +47,10 @@ impl Door {
             if has_signals { Sender::Joining } else { tab.as_sender(now, datagrams.len()) };
         let datagrams =
             Vec::from_iter(datagrams.into_iter().map(|it| rtt.into_iter().fold(it, with_distance)));
-        let mut inbox = self.0.inbox.lock();
+        let mut inbox = self.inbox.lock();
         let must_wake = inbox.must_wake();
         for datagram in datagrams {
-            if !inbox.push(now, sender, (tab.address, Some(tab.clone())), datagram) {
+            if !inbox.push(now, sender, tab.clone(), datagram) {
                 tab.on_handled();
             }
         }
@@ -62,43 +58,43 @@ impl Door {
         let delay = inbox.delay(now);
         drop(inbox);
         if must_wake {
-            self.0.driver.wake_by_ref();
+            self.driver.wake_by_ref();
         }
         connection.admission().note_delay(delay);
     }
 
     /// What is written to a `tab` counts as this. A lease that could not be renewed would not be honoured for long.
     pub fn class_of(&self, tab: &Tab) -> Class {
-        if self.0.egress.holds_lease(tab.address) { Class::Leased } else { Class::Signalling }
+        if self.egress.holds_lease(tab.address) { Class::Leased } else { Class::Signalling }
     }
 }
 
 impl TabSockets for Door {
     fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)> {
-        self.0.mailboxes.sweep(clock::now());
-        let (batch, mut in_turn) = (self.0.inbox.lock().take_batch(), self.0.in_turn.lock());
-        let unwrap = |((address, tab), datagram): ((_, Option<_>), _)| {
-            in_turn.extend(tab);
+        self.mailboxes.sweep(clock::now());
+        let (batch, mut in_turn) = (self.inbox.lock().take_batch(), self.in_turn.lock());
+        let unwrap = |(tab, datagram): (Arc<Tab>, _)| {
+            let address = tab.address;
+            in_turn.push(tab);
             (address, datagram)
         };
         batch.into_iter().map(unwrap).collect()
     }
 
     fn on_turn_ended(&self) {
-        self.0.in_turn.lock().drain(..).for_each(|tab| tab.on_handled());
+        self.in_turn.lock().drain(..).for_each(|tab| tab.on_handled());
     }
 
     fn longest_wait(&self) -> Duration {
-        self.0.inbox.lock().longest_wait()
+        self.inbox.lock().longest_wait()
     }
 
     fn set_preparer(&self, preparer: Option<Preparer>) {
-        *self.0.preparer.lock() = preparer;
+        *self.preparer.lock() = preparer;
     }
 
     fn caller(&self, tab: SocketAddr) -> Option<IpAddr> {
-        let by_socket = || self.0.sockets.get(tab).map(|it| it.caller);
-        self.0.mailboxes.get(tab).map(|it| it.caller).or_else(by_socket)
+        self.mailboxes.get(tab).map(|it| it.caller)
     }
 
     fn with_quota(
@@ -106,18 +102,11 @@ impl TabSockets for Door {
         tab: SocketAddr,
         action: &dyn Fn(&mut SignalQuota) -> bool,
     ) -> Option<bool> {
-        let by_socket = || self.0.sockets.get(tab).map(|it| action(&mut it.quota.lock()));
-        self.0.mailboxes.get(tab).map(|it| action(&mut it.quota.lock())).or_else(by_socket)
+        self.mailboxes.get(tab).map(|it| action(&mut it.quota.lock()))
     }
 
     fn send(&self, tab: SocketAddr, datagram: &[u8], has_channel: bool) -> bool {
-        let urgency = if is_signal(datagram) { Urgency::Signal } else { Urgency::Reply };
-        self.0
-            .mailboxes
-            .get(tab)
-            .filter(|it| !has_channel || it.is_read())
-            .inspect(|it| it.push(datagram))
-            .is_some()
-            || self.0.sockets.get(tab).inspect(|it| it.post(datagram.to_vec(), urgency)).is_some()
+        let tab = self.mailboxes.get(tab).filter(|it| !has_channel || it.is_read());
+        tab.inspect(|it| it.push(datagram)).is_some()
     }
 }

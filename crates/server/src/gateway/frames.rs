@@ -12,7 +12,7 @@ const MAX_MESSAGE_BYTES: usize = 1_500;
 const MAX_CONTROL_BYTES: usize = 125;
 
 pub(super) const BINARY: OpCode = OpCode::Data(Data::Binary);
-pub(super) const TEXT: OpCode = OpCode::Data(Data::Text);
+const TEXT: OpCode = OpCode::Data(Data::Text);
 pub(super) const CLOSE: OpCode = OpCode::Control(Control::Close);
 pub(super) const PING: OpCode = OpCode::Control(Control::Ping);
 pub(super) const PONG: OpCode = OpCode::Control(Control::Pong);

@@ -40,6 +40,7 @@ struct State {
     /// Only the latest reader is given anything.
     reader: u64,
     presence: Presence,
+    is_by_socket: bool,
     waker: Option<Waker>,
     routine_until: Instant,
     has_shown_ticket: bool,
@@ -70,12 +71,14 @@ pub(super) struct Reader<'a> {
 }
 
 impl Tab {
-    /// The reader is woken only if the `change` makes its reply due sooner.
+    /// The reader is woken only if the `change` makes its reply due sooner, or it is a socket's.
     fn update(&self, change: impl FnOnce(&mut Mailbox)) {
         let mut state = self.state.lock();
         let before = state.mailbox.due();
         change(&mut state.mailbox);
-        let waker = (state.mailbox.due() < before).then(|| state.waker.take()).flatten();
+        let waker = (state.is_by_socket || state.mailbox.due() < before)
+            .then(|| state.waker.take())
+            .flatten();
         drop(state);
         waker.into_iter().for_each(Waker::wake);
     }
@@ -112,11 +115,23 @@ impl Tab {
         self.state.lock().presence == Presence::Waiting
     }
 
-    /// A POST has come. Any earlier one ends at once.
+    /// A POST has come with these `datagrams`.
     pub fn on_post(&self, now: Instant, wait: Wait, datagrams: &[Vec<u8>]) -> Reader<'_> {
-        let (mut state, Wait { hold, gather }) = (self.state.lock(), wait);
-        state.mailbox.gather = gather;
-        state.mailbox.on_post(now, hold, datagrams);
+        self.replace_reader(|state| {
+            (state.is_by_socket, state.mailbox.gather) = (false, wait.gather);
+            state.mailbox.on_post(now, wait.hold, datagrams);
+        })
+    }
+
+    /// A WebSocket has opened.
+    pub fn on_socket(&self) -> Reader<'_> {
+        self.replace_reader(|state| state.is_by_socket = true)
+    }
+
+    /// Any earlier one ends at once.
+    fn replace_reader(&self, change: impl FnOnce(&mut State)) -> Reader<'_> {
+        let mut state = self.state.lock();
+        change(&mut state);
         (state.reader, state.presence) = (state.reader + 1, Presence::Waiting);
         state.waker.take().into_iter().for_each(Waker::wake);
         Reader { tab: self, number: state.reader }
@@ -133,6 +148,20 @@ impl Drop for Reader<'_> {
 }
 
 impl Reader<'_> {
+    /// Waits for any datagrams. `None` if another reader has taken this one's place.
+    pub async fn next(&self) -> Option<Vec<Vec<u8>>> {
+        poll_fn(|context| {
+            let mut state = self.tab.state.lock();
+            if state.reader != self.number {
+                return Poll::Ready(None);
+            }
+            let Reply { datagrams, .. } = state.mailbox.take(clock::now());
+            state.waker = datagrams.is_empty().then(|| context.waker().clone());
+            if datagrams.is_empty() { Poll::Pending } else { Poll::Ready(Some(datagrams)) }
+        })
+        .await
+    }
+
     /// Waits until the reply is due. `None` if another reader has taken this one's place.
     pub async fn reply(self) -> Option<Reply> {
         let mut timer = pin!(tokio::time::sleep(std::time::Duration::ZERO));
@@ -207,6 +236,7 @@ impl Mailboxes {
                 mailbox: Mailbox::default(),
                 reader: 0,
                 presence: Presence::Answered,
+                is_by_socket: false,
                 waker: None,
                 routine_until: now + ROUTINE_INTERVAL * ROUTINE_BURST,
                 has_shown_ticket: false,
@@ -240,6 +270,20 @@ mod tests {
 
     fn host(number: u8) -> SocketAddr {
         ([64, 0, number, 1], 1).into()
+    }
+
+    #[test]
+    fn a_flood_spends_no_other_tabs_quota_and_a_new_request_does_not_renew_it() {
+        let all = Mailboxes::default();
+        let open = |tab| all.open(Instant::ZERO, host(tab), host(9).ip());
+        let flood = |tab| {
+            let tab = all.get(host(tab)).unwrap();
+            (0..1_000).filter(|_| tab.quota.lock().admit(Instant::ZERO, host(7), None)).count()
+        };
+        let _tabs = [1, 2].map(open);
+        assert_eq!([1, 2].map(flood), [48, 48]);
+        let _again = open(1);
+        assert_eq!(flood(1), 0);
     }
 
     #[test]

@@ -1,7 +1,6 @@
-//! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
+//! Where a tab first reaches a tracker: HTTP, with or without TLS, on threads of their own.
 
 mod api;
-mod batching;
 mod callers;
 mod come_back;
 mod door;
@@ -19,13 +18,11 @@ mod post;
 #[cfg(test)]
 mod post_tests;
 mod preflight;
-mod repeats;
 mod rewind;
 mod routes;
 #[cfg(test)]
 mod signal_tests;
 mod sites;
-mod socket_boxes;
 mod status;
 mod tracker_list;
 mod websocket;

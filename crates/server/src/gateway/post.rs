@@ -46,7 +46,7 @@ pub(super) async fn answer(
     let (now, address, hold) = (clock::now(), tab_address(&post.secret, caller), post.hold);
     // Otherwise it would keep hyper's buffer for as long as the reply is held.
     drop(body);
-    let mailboxes = &door.0.mailboxes;
+    let mailboxes = &door.mailboxes;
     let is_new = is_unjudged && mailboxes.get(address).is_none();
     if is_new && !connection.admission().admits_connection(now, caller) {
         return Err(StatusCode::SERVICE_UNAVAILABLE);

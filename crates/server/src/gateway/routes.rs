@@ -10,7 +10,7 @@ use hyper::{HeaderMap, Method, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use swarmcast_node::{Class, clock};
-use swarmcast_proto::edge::{ObjectName, head_start};
+use swarmcast_proto::edge::ObjectName;
 use swarmcast_proto::wire::TrackerList;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -87,9 +87,9 @@ impl Routes {
             let is_navigation = is_navigation(request.headers());
             let response = match (request.method(), request.uri().path()) {
                 (&Method::OPTIONS, _) => Ok(preflight::answer()),
-                _ if is_signalling && site.sockets.is_none() => Err(StatusCode::GONE),
+                _ if is_signalling && site.door.is_none() => Err(StatusCode::GONE),
                 (&Method::POST, _) if is_signalling => {
-                    let door = site.sockets.as_ref().expect("it has not gone");
+                    let door = site.door.as_ref().expect("it has not gone");
                     let is_proxy = self.callers.is_trusted(connection.peer.ip());
                     let is_unjudged = *posts.lock() != Posts::None || is_proxy;
                     let poster = post::Poster { connection, caller, is_unjudged };
@@ -104,13 +104,8 @@ impl Routes {
                     Err(StatusCode::SERVICE_UNAVAILABLE)
                 }
                 (&Method::GET, _) if is_signalling => websocket::accept(&request).inspect(|_| {
-                    let early = request.uri().query().and_then(head_start::secret_in);
-                    *upgrade.lock() = Some((
-                        hyper::upgrade::on(&mut request),
-                        caller,
-                        early,
-                        site.sockets.clone(),
-                    ))
+                    *upgrade.lock() =
+                        Some((hyper::upgrade::on(&mut request), caller, site.door.clone()))
                 }),
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(ObjectName::PREFIX) => {
                     site.object(path, request.headers(), connection).await
@@ -159,12 +154,12 @@ impl Routes {
         if *posts.lock() == Posts::Over {
             return reset_when_closed(connection).await;
         }
-        let Some((upgrade, caller, early, Some(sockets))) = upgrade.lock().take() else {
+        let Some((upgrade, caller, Some(door))) = upgrade.lock().take() else {
             return Ok(());
         };
         let stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
         connection.extend_life();
-        sockets.serve(stream, connection, caller, early).await;
+        Box::pin(websocket::serve(&door, stream, connection, caller)).await;
         Ok(())
     }
 

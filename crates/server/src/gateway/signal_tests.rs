@@ -1,30 +1,17 @@
-//! Browsers signal to each other through a gateway of several threads, whose driver never runs.
+//! Tabs that have no cards signal to each other by WebSocket, through a real tracker.
 
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
-use swarmcast_node::{Udp, WebRtc};
+use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Description, Signalling, Step, tab_address};
-use swarmcast_proto::{Instant, Rate};
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::{Message, WebSocket, client};
 
-use super::{Callers, Gateway, GatewayConfig};
+use super::post_tests::Server;
 
 const PUBLIC: &str = "64.9.9.9:5000";
 const PRIVATE: &str = "192.168.1.7:5000";
-
-fn gateway() -> (WebRtc, SocketAddr) {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap();
-    let udp = Udp::bind((address.ip(), 0).into()).unwrap();
-    let mut node = WebRtc::new(udp, 0, Some(Rate::kbps(500_000))).unwrap();
-    let callers = Callers { trusted_proxies: vec![address.ip().into()], ..Callers::default() };
-    let (status, tls, page, objects) = Default::default();
-    Gateway::open(&mut node, GatewayConfig { listener, status, tls, page, objects, callers })
-        .unwrap();
-    (node, address)
-}
 
 struct Browser {
     socket: WebSocket<TcpStream>,
@@ -81,7 +68,8 @@ fn offer(to: SocketAddr, candidates: &[&str]) -> Vec<u8> {
 
 #[test]
 fn signals_pass_between_all_threads_and_private_addresses_only_within_a_home() {
-    let (_node, gateway) = gateway();
+    let server = Server::start();
+    let gateway = server.address;
     let home = |number: u8| format!("64.0.1.{}", 1 + number / 2);
     let mut browsers = Vec::from_iter((0..8).map(|it| Browser::open(gateway, it, &home(it))));
     for (from, to) in (0..64).map(|it| (it / 8, it % 8)) {
@@ -94,7 +82,8 @@ fn signals_pass_between_all_threads_and_private_addresses_only_within_a_home() {
 
 #[test]
 fn a_flood_of_offers_leaves_room_for_another_prefixs() {
-    let (_node, gateway) = gateway();
+    let server = Server::start();
+    let gateway = server.address;
     let [mut parent, mut flooder, mut child] =
         [1, 2, 3].map(|it| Browser::open(gateway, it, &format!("64.0.{it}.1")));
     (0..500).for_each(|_| flooder.call(parent.address, &[]));
@@ -108,7 +97,8 @@ fn a_flood_of_offers_leaves_room_for_another_prefixs() {
 
 #[test]
 fn a_browsers_new_socket_takes_the_place_of_its_old_one_and_a_close_is_answered() {
-    let (_node, gateway) = gateway();
+    let server = Server::start();
+    let gateway = server.address;
     let [mut old, mut new, mut child] = [1, 1, 2].map(|it| Browser::open(gateway, it, "64.0.1.1"));
     let ending = old.socket.read().unwrap_err().to_string();
     assert!(ending.contains("reset"), "{ending}");

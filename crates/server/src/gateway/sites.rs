@@ -22,7 +22,7 @@ pub struct Site {
     pub objects: Option<Objects>,
     /// With this and no objects, as at a tracker, it admits the edge's HLS players.
     pub hls_admission: Option<HlsAdmission>,
-    pub(super) sockets: Option<Door>,
+    pub(super) door: Option<Door>,
     /// With this, it has no HLS of its own.
     pub(super) signpost: Option<Signpost>,
 }
@@ -35,18 +35,18 @@ impl Site {
 
     /// This site, whose own name is `name`, for a path that another stream may have later.
     pub fn alias(&self, name: &str) -> Self {
-        Self { signpost: Some(Signpost::To(name.into())), sockets: None, ..self.clone() }
+        Self { signpost: Some(Signpost::To(name.into())), door: None, ..self.clone() }
     }
 
     /// Lets tabs call the node on `socket` at `/signal`.
     pub fn accept_tabs(&mut self, socket: &mut WebRtc) {
-        let sockets = Door::new(socket.beneath().waker(), socket.egress().clone());
-        socket.accept_tabs(self.sockets.insert(sockets).clone());
+        let door = Door::new(socket.beneath().waker(), socket.egress().clone());
+        socket.accept_tabs(self.door.insert(door).clone());
     }
 
     /// The node has gone for good.
     pub fn refuse_tabs(&mut self) {
-        self.sockets = None;
+        self.door = None;
     }
 }
 

@@ -83,7 +83,7 @@ pub fn hide_private_candidates(datagram: Vec<u8>, ends: [IpAddr; 2]) -> Vec<u8> 
     unconnected_datagram(&TrackerMessage::Introduction(introduction).write())
 }
 
-pub(super) fn drop_private_candidates(description: &mut Description, ends: [IpAddr; 2]) {
+fn drop_private_candidates(description: &mut Description, ends: [IpAddr; 2]) {
     let is_apart = match ends.map(|it| it.to_canonical()) {
         [IpAddr::V6(one), IpAddr::V6(other)] => one.segments()[..4] != other.segments()[..4],
         [one, other] => one != other,
