@@ -19,8 +19,9 @@ From run 2 on, the machines of the origin and of one tracker really lost power a
 | 1 | 6,400 | 500 | 4 × 8 | 0.9999 | 1.0000 | 1.66, 5.78 | 2.53 | 1.272 | 1.4% | 4 |
 | 2 | 40,000 | 500 | 100 × 2 | 1.0000 | 1.0000 | 1.70, 4.28 | 2.35 | 1.264 | 1.4% | 27 |
 | 3 | 400,000 | 500 | 235 × 8 | **0.8525** | **0.8977** | 2.34, never | 3.46 | 1.542 | 9.2% | 306 |
+| 4 | 400,000 | 250 | 213 × 8 | **0.9817** | **0.9875** | 2.49, 24.6 | 4.41 | 1.586 | 4.5% | 308 |
 
-No run had a violation. Run 1 had a tick of 8 ms. The others had that of journal 5252, cheaper handshakes, and all their trackers open ahead.
+**The goal of 0.99 and 0.995 at full size was missed twice.** No run had a violation. Run 1 had a tick of 8 ms. The others had that of journal 5252, cheaper handshakes, and all their trackers open ahead.
 A first try on one machine that was busy with other work served 0.08, and the older lab beside it 0.02. It says nothing but that the machine was busy.
 
 ## Run 3: where the time went
@@ -87,6 +88,73 @@ So a join needs about **0.3 s, and the rush 90.3 s.** That is argued, and not me
 - **Overload feeds itself.** Starved viewers ask for more parents: a tracker gave about 5,000 answers a second for 25,000 viewers, and in run 2 about 1,200 for 33,000.
 - **The lab woke too often.** With a fifth of the crowd there, the kernel already took 14% of each machine. Packs woke every 2 ms, tunnels every 1 and the orchestrator every 2. They now wake every 16, 4 and 16.
 - Three hosts failed in the last 20 ms, by sending an order to a pack that had just ended. That is fixed.
+
+## Run 4: where the time went
+
+Four things changed at once, so none has a gain of its own: half the bitrate, fewer wake-ups in the lab, the viewer of journals 5251 and 5254 with the ration of calls that was later reverted, and a choice of machines.
+All 256 first hashed for 4 s at once. The slowest 19 of the viewers' and 6 of the servers' were left out, and the standby got the fastest. The limit is the same 90.3 s.
+
+| Seconds from kick-off | Half | 90% | 99% | Last |
+| --- | --- | --- | --- | --- |
+| Asked | 45.08 | 81.01 | 89.13 | 90.04 |
+| A server answers | 45.31 | 81.27 | 89.40 | 92.26 |
+| Another viewer answers | 45.85 | 81.89 | 90.00 | never |
+| First packet of video | 46.48 | 82.61 | 90.89 | never |
+| First generation verified | 46.80 | 83.06 | 91.40 | never |
+| First picture | 47.13 | 83.55 | 92.50 | never |
+| Steady picture | 47.13 | 83.57 | 93.14 | never |
+
+| Seconds from asking | Half | 90% | 99% | 99.9% | Last |
+| --- | --- | --- | --- | --- | --- |
+| A server answers | 0.23 | 0.37 | 1.39 | 2.33 | 12.53 |
+| Another viewer answers | 0.75 | 1.29 | 2.63 | 8.04 | never |
+| First packet of video | 1.49 | 2.29 | 4.81 | never | never |
+| First generation verified | 1.98 | 3.08 | 6.79 | never | never |
+| First picture | 2.48 | 3.80 | 18.97 | never | never |
+| Steady picture | 2.48 | 3.80 | 24.67 | never | never |
+
+| Machines, from 40 to 124 s | Computing | Kernel | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The origin's | 9.9% | 18.6% | 0.2% | 2.3% | 69.0% |
+| Other servers' | 5.5% | 15.9% | 0.1% | 14.4% | 64.1% |
+| Viewers' | 16.2% | 13.0% | 0.0% | 14.3% | 56.4% |
+| The busiest of those | 15.8% | 11.1% | 0.1% | 59.2% | 13.8% |
+
+| Why the last were last | The slowest 1% | All |
+| --- | --- | --- |
+| Longest step: a server answers | 0.0% | 1.2% |
+| Longest step: another viewer answers | 0.2% | 20.0% |
+| Longest step: first packet of video | 41.2% | 44.8% |
+| Longest step: first generation verified | 0.9% | 14.1% |
+| Longest step: first picture | 38.5% | 19.7% |
+| Longest step: steady picture | 19.2% | 0.3% |
+| Paused or cut off meanwhile | 9.3% | 0.1% |
+| Over 1% of its machine's packets were late | 70.5% | 27.5% |
+| In region 0 | 50.1% | 50.1% |
+| Asked from 240 to 250 s | 41.4% | 1.0% |
+| Uplink under 505 kbit/s | 66.8% | 50.0% |
+
+| Tenth | Computing | Kernel | Stolen | Late packets | Frames missed after the first picture | Never had a picture | Join p99, s |
+|---|---|---|---|---|---|---|---|
+| 1 to 7 | 27 to 29% | 14 to 16% | 3 to 15% | 0.3 to 2% | Under 0.005% | 0.4 to 0.5% | 13 to 14 |
+| 8 | 29% | 15% | 19% | 5% | 0.05% | 0.5% | 14 |
+| 9 | 30% | 16% | 26% | 13% | 1.2% | 0.5% | 18 |
+| 10 | 27% | 14% | 39% | 37% | 12% | 2.4% | 61 |
+
+- **Most of the loss was again on the slowest tenth.** `served` was 0.9993 or more in each second that was sampled until 84 s, with 188,000 watching. It was about 0.965 at the peak, and 0.995 at 228 s.
+- **Choosing machines did little.** What a host steals changes within minutes. The standby's was the fastest of the servers', and from 190 s had half of its time stolen.
+- **That showed a fault of the product** (known issue 5501). The standby, by then the only origin, was using 1.2 of its 4 cores. Its output fell from 113 to 66 Mbit/s of a cap of 125, while its children went from 1,300 to 3,000.
+  Every swarm's median delay rose from 4.4 to 5.6 s, and of those who asked after 240 s, 39% had no packet of video within 6 s. My guess is that it takes its own late turns for a queue on its uplink. That was not traced.
+- **250 kbit/s is not half the work.** A viewer took 0.22 processor seconds for its visit, against 0.30 at 500. Most of its packets are about the stream, and not of it. `wire_cost` and the delay were much worse too, and that was not traced.
+
+## What stands in the way
+
+- **Machines.** 2,048 cores is the most that could be had, and the lab deals viewers evenly, so the slowest tenth decides the figure. At 45% load, a core that has 40% stolen falls behind.
+  The lab must either cost about half as much again, or deal each newcomer to a machine that has time for it. Dealing by a measurement beforehand will not do, as run 4 showed.
+  With the orchestrator, a busy core carries about 380 viewers at 500 kbit/s and 510 at 250, by run 3's and run 4's `cpu_s`. The goal at 250 is 900. No function has over 5% of the profile.
+- **Joins.** On machines that keep up, the rush ends within 1.1 times its limit, but a typical join is over five times its own. In run 2 it took 0.18 s to hear a server, 0.4 to hear a parent, 0.5 to the first video, 0.3 to a whole generation and 0.3 to the picture.
+  All of that is waiting for round trips, one after another, and no processor is busy with it. Only fewer of them would help: a first request in the handshake, and parents who send a keyframe unasked.
+- **The servers are not the limit.** In run 3 the origin took 64 processor seconds in its 130, and a tracker at most 94 in 260.
 
 ## Run 2, for comparison
 
