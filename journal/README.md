@@ -1240,6 +1240,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5052. What the copy is sure of](5052-what-the-copy-is-sure-of.md)
 - [5053. A lag that viewers can see](5053-a-lag-that-viewers-can-see.md)
 - [5054. The targets of terms, measured](5054-the-targets-of-terms.md)
+- [5100. Cards: joining browsers with no offer and no answer](5100-cards.md)
 - [5150. One STUN exchange](5150-one-stun-exchange.md)
 - [5151. Cards in the page](5151-cards-in-the-page.md)
 - [5152. Parents before the core](5152-parents-before-the-core.md)
