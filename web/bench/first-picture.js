@@ -91,7 +91,8 @@ function watchSteps() {
       });
     }
     postMessage(message, ...rest) {
-      if (message[1].some(([, event]) => event === "onBytes")) note("first bytes");
+      // The one message that is no list tells a waiting worker where its code is.
+      if (message[1].some?.(([, event]) => event === "onBytes")) note("first bytes");
       super.postMessage(message, ...rest);
     }
   };
