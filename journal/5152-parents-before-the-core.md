@@ -21,3 +21,25 @@ These are medians of seven visits in ms, in three runs by turns on an idle machi
 | Cards, from the player's script | 1,414, 1,320, 1,353 | 1,863, 1,808, 1,961 | 2,155, 2,211, 2,052 |
 
 So cards alone gain a viewer nothing: making them takes the time that answering took. They are for the server's sake.
+
+## From the page's own script
+
+The same benchmark, with five cases at once on each side. `swarm` has one browser as a parent, and `edge` a lease. Each cell has three runs' medians, and then the worst visit.
+
+| Picture, in ms | WebSocket and offers | Now | Ratio |
+|---|---|---|---|
+| `mesh` | 2,116, 2,023, 2,037; 2,330 | 1,440, 1,518, 1,457; 1,665 | 0.72 |
+| …at 5% loss | 2,581, 2,493, 2,404; 2,853 | 2,061, 1,834, 1,637; 2,837 | 0.74 |
+| `swarm` | 2,607, 2,417, 2,560; 2,683 | 2,235, 2,206, 2,233; 2,357 | 0.87 |
+| …at 5% loss | 2,876, 3,125, 2,944; 3,495 | 2,594, 2,418, 2,356; 3,974 | 0.82 |
+| `edge` | 888, 835, 855 | 851, 849, 841 | 0.99 |
+
+**The goal was 0.7, and it is missed.** In `mesh` the page has come at 0.2 s, the first reply at 0.45, the parents' cards at 0.77, a link at 0.97, Noise at 1.09 and the first generation at 1.35.
+The core has been there since 0.76. The processor and the line are idle for nearly all of that, so round trips stand in the way:
+
+- Cards wait 0.25 s for the first reply, since it has the policy on RTP. A page that was served with the policy need not.
+- Noise and the request for manifests take a round trip each. A key in each card would save the first.
+- A lone parent's link is the one that [tests the filter](5151-cards-in-the-page.md), which costs 0.27 s. Its first generation then takes 0.8 s, as it did before; we have not traced that.
+
+**What it costs.** With a lease, the first link to a peer comes at 1.88 s, and came at 1.55 to 1.71, since the request now waits for its cards. The picture comes from the edge meanwhile.
+The page's own script grew by 6 kB, and the whole download from 394.5 to 399.5.
