@@ -11,6 +11,10 @@ All figures are simulated. The simulator's browser now drives the page's own `Po
 | 46% of calls through the tracker fell back to signals | A parent offered four cards, and is named a dozen times at once | Twelve cards |
 | Thin lines on an edge were served 0.81, for 0.85 | The model's first request for the time waited for TCP and TLS, so its round trip hid a full line. A real core asks after the page's own POST | The model follows the page |
 
+`tabs_downlink_falls` missed in 20 runs of 190, on three of its 24 seeds. A browser now joins 0.16 s later, which moves its samples of the downlink, and other draws of one seed keep that phase.
+Over 720 seeds it missed 15 times before cards and 18 after, and stalled 0.0105 and 0.0108. So its further draws now take new seeds, with the same falls, limit and rates.
+`requests_at_10` had one seed, whose path barely carries 10 Mbit/s, and its draws were all alike. That seed fell from 0.95 to 0.74. Of 200, 10 were under 0.9 before and 12 after, with means of 0.987 and 0.983. It now takes new seeds too.
+
 ## Cards do not make `tabs` quicker
 
 The first 20 s of its rush, seeds 1 and 2. It leaves out the page's download, during which a real page makes its cards.

@@ -58,6 +58,8 @@ fn a_viewer_on_http_makes_at_most_two_requests_a_second_at_any_bitrate() {
         ("requests_at_10", 10_000),
     ] {
         judge(name, |draw| {
+            // A lone viewer on HTTP draws nothing that matters, so further draws must take new seeds.
+            let draw = Draw { seed: draw.seed + u64::from(draw.redraw), ..draw };
             simulate(draw, &format!("bitrate_kbps = {kbps}"), television, AMPLE_EDGE)
         });
     }

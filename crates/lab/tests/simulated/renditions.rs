@@ -102,7 +102,7 @@ fn a_crowd_that_steps_down_together_seldom_skips_on_the_way() {
 /// A lone viewer's downlink falls from 10 to 1 Mbit/s. The seeds spread that over the time between
 /// two keyframes. `more` is added to the fault's keys.
 fn with_a_fall(draw: Draw, transport: &str, duration_s: u32, more: &str) -> Figures {
-    let fall = 18.0 + 2.0 * draw.seed as f64 / FALL_SEEDS as f64;
+    let fall = 18.0 + 2.0 * ((draw.seed - 1) % FALL_SEEDS + 1) as f64 / FALL_SEEDS as f64;
     let scenario = format!(
         "duration_s = {duration_s}
         stream = {{ bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 500], keyframe_share = 0.08 }}
@@ -130,9 +130,13 @@ const FALL_SEEDS: u64 = 24;
 #[test]
 fn the_picture_keeps_moving_whenever_a_downlink_falls_to_half_of_the_best_rendition() {
     // The limit is a second and a half in all.
-    for (name, transport) in [("apps_downlink_falls", "udp"), ("tabs_downlink_falls", "webrtc")] {
-        judge(name, |draw| with_a_fall(draw, transport, 36, ""));
-    }
+    judge("apps_downlink_falls", |draw| with_a_fall(draw, "udp", 36, ""));
+    // A browser's miss goes with the moment of its join, which only the seed chooses. So each further
+    // draw has a new seed with the same fall, or the rate would be that of 24 moments. See journal 5201.
+    judge("tabs_downlink_falls", |draw| {
+        let seed = draw.seed + FALL_SEEDS * u64::from(draw.redraw);
+        with_a_fall(Draw { seed, ..draw }, "webrtc", 36, "")
+    });
 }
 
 /// See journal 547.
