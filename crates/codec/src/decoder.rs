@@ -70,7 +70,7 @@ impl Decoder {
     /// Keeps a packet as the next row and returns true, unless it is a combination of those held.
     pub fn absorb(&mut self, coefficients: &[u8], payload: &[u8]) -> bool {
         self.check_packet(coefficients, payload);
-        !self.is_full() && Kernel::best().run(Absorb { decoder: self, coefficients, payload })
+        !self.is_full() && self.store(coefficients, payload)
     }
 
     /// The coefficients and payload of a row. Panics unless `index` is below the rank.
@@ -98,17 +98,28 @@ impl Decoder {
 
     /// Keeps, in order, the rows whose bits are set in `rows`. Bit 0 is the first row.
     pub fn retain(&mut self, rows: u32) {
-        let is_kept = |row: &usize| rows >> row & 1 == 1;
-        if (0..self.rank()).all(|row| is_kept(&row)) {
+        let (rank, len) = (self.rank(), self.shape.block_len());
+        let (_, coefficients, payloads) = self.parts_mut();
+        let mut kept = 0;
+        for row in (0..rank).filter(|row| rows >> row & 1 == 1) {
+            coefficients[kept] = coefficients[row];
+            payloads.copy_within(row * len..(row + 1) * len, kept * len);
+            kept += 1;
+        }
+        if kept == rank {
             return;
         }
-        // This is rare, and a second copy of the elimination would add kilobytes to the player's download.
-        let before = self.clone();
         self.reset(self.shape);
-        for (coefficients, payload) in (0..before.rank()).filter(is_kept).map(|it| before.row(it)) {
-            let innovative = self.absorb(coefficients, payload);
+        for row in 0..kept {
+            // Its payload is in place already. A task of its own would add kilobytes to the player's download.
+            let vector = self.parts_mut().1[row];
+            let innovative = self.store(&vector, &[]);
             assert!(innovative, "a subset of independent rows is independent");
         }
+    }
+
+    fn store(&mut self, coefficients: &[u8], payload: &[u8]) -> bool {
+        Kernel::best().run(Absorb { decoder: self, coefficients, payload })
     }
 
     /// The coefficients and the payloads of the rows held.
