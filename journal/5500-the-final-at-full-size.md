@@ -20,6 +20,7 @@ From run 2 on, the machines of the origin and of one tracker really lost power a
 | 2 | 40,000 | 500 | 100 × 2 | 1.0000 | 1.0000 | 1.70, 4.28 | 2.35 | 1.264 | 1.4% | 27 |
 | 3 | 400,000 | 500 | 235 × 8 | **0.8525** | **0.8977** | 2.34, never | 3.46 | 1.542 | 9.2% | 306 |
 | 4 | 400,000 | 250 | 213 × 8 | **0.9817** | **0.9875** | 2.49, 24.6 | 4.41 | 1.586 | 4.5% | 308 |
+| 4, simulated | | | 1 × 32 | 1.0000 | 1.0000 | 2.13, 4.36 | 3.61 | 1.517 | | 18 |
 
 **The goal of 0.99 and 0.995 at full size was missed twice.** No run had a violation. Run 1 had a tick of 8 ms. The others had that of journal 5252, cheaper handshakes, and all their trackers open ahead.
 A first try on one machine that was busy with other work served 0.08, and the older lab beside it 0.02. It says nothing but that the machine was busy.
@@ -146,6 +147,9 @@ All 256 first hashed for 4 s at once. The slowest 19 of the viewers' and 6 of th
 - **That showed a fault of the product** (known issue 5501). The standby, by then the only origin, was using 1.2 of its 4 cores. Its output fell from 113 to 66 Mbit/s of a cap of 125, while its children went from 1,300 to 3,000.
   Every swarm's median delay rose from 4.4 to 5.6 s, and of those who asked after 240 s, 39% had no packet of video within 6 s. My guess is that it takes its own late turns for a queue on its uplink. That was not traced.
 - **250 kbit/s is not half the work.** A viewer took 0.22 processor seconds for its visit, against 0.30 at 500. Most of its packets are about the stream, and not of it. `wire_cost` and the delay were much worse too, and that was not traced.
+
+**The simulator gave 0.018 more** on the same file, faults and build. Its processors are free. Of the real run's 0.0183 unserved, 0.0152 was in mid-stream, and the table above puts nearly all of that on the slowest fifth of the machines.
+Another 0.0025 was before the first picture, on those machines and after the standby had slowed. It has the worse `wire_cost` and delay of 250 kbit/s too, but no rise in delay at the end. The other runs were not simulated.
 
 ## What stands in the way
 
