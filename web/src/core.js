@@ -34,17 +34,17 @@ async function compileFrom(source) {
 
 export class FailedDownload extends Error {}
 
-async function compile() {
+async function compile(servers) {
   try {
-    return await compileFrom(await readCore(hasSimd()));
+    return await compileFrom(await readCore(hasSimd(), servers));
   } catch (error) {
     throw error instanceof WebAssembly.CompileError ? error : new FailedDownload(error);
   }
 }
 
-/** Resolves to the compiled module, which all the players on a page share. */
-export function compileCore() {
-  return (compiling ??= compile().catch((error) => {
+/** Resolves to the compiled module, which all the players on a page share. See `readCore` for `servers`. */
+export function compileCore(servers) {
+  return (compiling ??= compile(servers).catch((error) => {
     // The next player on the page tries the download again.
     compiling = undefined;
     throw error;

@@ -19,6 +19,8 @@ export class HeadStart {
   posts;
   /** Whether they go to a separate tracker, and not to the origin. */
   isSeparate;
+  /** The addresses of the link's `edge`, `origin` and `standby`. */
+  servers;
   opening;
   /** When it asked for a lease, if it did. */
   askedAt;
@@ -48,7 +50,7 @@ export class HeadStart {
     const path = /[?&]name=([\w-]+)/.exec(link)?.[1].replace(/^/, "/") ?? "";
     const urlOf = (server) => server && `${isHttps() ? "https" : "http"}://${server}${path}`;
     const standby = /[?&]standby=([\w.:[\]-]+)/.exec(link)?.[1];
-    const servers = { edge, origin: urlOf(origin), standby: urlOf(standby) };
+    const servers = (this.servers = { edge, origin: urlOf(origin), standby: urlOf(standby) });
     const opening = (this.opening = new OpeningFetch(servers, this.#aborter.signal));
     if (mayAsk && authority) {
       this.askedAt = performance.now();

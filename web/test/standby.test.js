@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Origin, scratchFolder } from "./rig/broadcast.js";
+import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { ageOf, loadClip } from "./rig/clip.js";
 import { here } from "./rig/network.js";
@@ -61,6 +61,19 @@ test("when the origin's link goes dead, pictures move again and newcomers get in
   assert(primary.process.log.some((line) => /has taken over/.test(line)));
   assert.deepEqual([takeovers(primary), takeovers(standby)], [1, 1]);
   for (const { host } of [primary, standby]) assert((await host.traffic()).peak <= 10e6 / 8);
+});
+
+test("a page whose origin dies while the core is on its way gets that from the standby", async (t) => {
+  const stage = new Stage(t);
+  const { primary } = await pair(stage, ["--cap", "10Mbit", "--page", DIST]);
+  const [page, own] = [await (await stage.profile()).newPage(), `http://${primary.host.ip}:7350/`];
+  const core = new Promise((resolve) => page.route(`${own}swarmcast.wasm`, resolve));
+  await page.route("**/swarmcast-opening.wasm", (route) => route.abort());
+  await page.goto(own, { waitUntil: "commit" });
+  await page.waitForFunction(() => customElements.get("swarmcast-player"));
+  await primary.crash();
+  await (await core).continue();
+  await expectMotion(page);
 });
 
 test("a page that allows no peers finds a standby that took over before it came", async (t) => {
