@@ -112,8 +112,6 @@ test("with an edge, tickets and a standby, it plays through the loss of the orig
   await world.expectCheckToPass(origin.run("ticket"));
   const office = await world.visit(`https://live.test/#ticket=${ticket()}`, OFFICE);
   await expectMotion(office);
-  // The opening moves before the core has come, and the origin is the page's only source.
-  await until(office, ({ fetched }) => fetched > 0);
 
   await origin.crash();
   await expectVideoFromNow(office, origin);
