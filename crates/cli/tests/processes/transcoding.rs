@@ -200,7 +200,16 @@ fn assert_plays_while_the_pipe_is_open(rig: &Rig, file: &str) {
     origin.wait_to_say("to 1 directly");
     let pipe = origin.child.stdin.as_mut().unwrap();
     pipe.write_all(&fs::read(rig.path(file)).unwrap()).unwrap();
-    wait_until("four seconds have been played", || frames_in(&viewers[0].output(), PICTURE) > 100);
+    // The file comes in a burst, and a viewer begins at the newest keyframe that it has heard of.
+    wait_until("four seconds are on air, and have been played up to their end", || {
+        let aired = rig.command("export data --rendition 0").output().unwrap().stdout;
+        frames_in(&aired, PICTURE) > 100
+            && frames_in(&viewers[0].output(), PICTURE) > 0
+            && viewers[0].played().pop().is_some_and(|last| {
+                let is_later = |it: &String| it.starts_with(&last.epoch) && *it > last.generation;
+                !rig.logged().keys().any(is_later)
+            })
+    });
 }
 
 #[test]
