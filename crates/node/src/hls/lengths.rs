@@ -10,10 +10,9 @@ pub(super) const MIN_DURATION: Duration = Duration::from_millis(400);
 const SHORT_TARGET: Duration = Duration::from_secs(1);
 /// With no keyframe by now, the next short segment begins at the next program tables.
 const OVERDUE: Duration = Duration::from_millis(1_050);
-/// The first short segments after a discontinuity. A player restarts its decoder on the first, and polls
-/// again just as the next is ready. mpv waits for well over a second of video, which the third completes. See journal 5503.
-const AFTER_BREAK: [Duration; 3] =
-    [Duration::from_millis(100), Duration::from_millis(800), Duration::from_millis(500)];
+/// The first short segment after a discontinuity. A player restarts its decoder on it, and polls
+/// again just as the next is ready.
+const FIRST_DURATION: Duration = Duration::from_millis(100);
 /// The advised keyframe interval. Scene cuts may hide it in the first few segments.
 const LEAST_TARGET: Duration = Duration::from_secs(2);
 /// As for the origin's other playlists.
@@ -47,11 +46,10 @@ impl Lengths {
     }
 
     /// A segment of this length ends at the next program tables.
-    pub fn enough(self, place_after_break: Option<usize>) -> Duration {
+    pub fn enough(self, follows_break: bool) -> Duration {
         match self {
-            Self::Short => {
-                place_after_break.and_then(|it| AFTER_BREAK.get(it).copied()).unwrap_or(OVERDUE)
-            }
+            Self::Short if follows_break => FIRST_DURATION,
+            Self::Short => OVERDUE,
             Self::Measuring | Self::Keyframes(_) => self.target() + MIN_DURATION,
         }
     }

@@ -154,9 +154,10 @@ impl Segmenter {
             self.open_begins_at_keyframe = keyframe;
         }
         for (packet, step) in packets.zip(steps) {
+            // Newcomers begin at the first fresh segment, and cannot at a very short one.
+            let enough = self.lengths.enough(self.broken && self.next_number() > self.first_fresh);
             if self.open.len() >= MAX_BYTES
-                || (packet.pid() == PAT_PID
-                    && self.open_duration >= self.lengths.enough(self.place_after_break()))
+                || (packet.pid() == PAT_PID && self.open_duration >= enough)
             {
                 self.cut();
             }
@@ -228,14 +229,6 @@ impl Segmenter {
     /// The first segment that a playlist may have named, if it was made while the one numbered `next` was growing.
     pub fn first_listed_before(next: u64) -> u64 {
         next.saturating_sub(LISTED as u64)
-    }
-
-    /// How many segments lie between the last break and the open one. Newcomers begin at the first
-    /// fresh segment, and cannot at a very short one, so a break before that does not count.
-    fn place_after_break(&self) -> Option<usize> {
-        let done = self.done.iter().rev().map(|it| it.follows_break);
-        let place = std::iter::once(self.broken).chain(done).position(|follows| follows)?;
-        (self.next_number() - place as u64 > self.first_fresh).then_some(place)
     }
 
     /// The number of the segment that is growing.
