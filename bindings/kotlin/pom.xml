@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>swarmcast</groupId>
   <artifactId>swarmcast</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>The Swarmcast viewer for Kotlin</description>
   <licenses>
     <license><name>MIT</name></license>

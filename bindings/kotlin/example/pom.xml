@@ -14,7 +14,7 @@
     <dependency>
       <groupId>swarmcast</groupId>
       <artifactId>swarmcast</artifactId>
-      <version>0.6.0</version>
+      <version>0.7.0</version>
     </dependency>
   </dependencies>
 
