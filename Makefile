@@ -35,12 +35,13 @@ demo-hls: web
 	@exec scripts/demo-hls.sh
 
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
-# The tests come last, and the browsers have the machine to themselves.
+# The tests come last, and each kind has the machine to itself.
 test:
 	@scripts/setup.sh chromium engines ffmpeg firefox kotlin linters namespaces nginx players prometheus \
 		pebble recent-ffmpeg routers script-linters shaka-packager shaka-player strace web windows
 	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
-	$(MAKE) --jobs --output-sync --keep-going --assume-old=bindings live-test simulated-test
+	$(MAKE) --jobs --output-sync --keep-going simulated-test
+	$(MAKE) --assume-old=bindings live-test
 	$(MAKE) --assume-old=programs quick-cases
 	$(MAKE) --assume-old=browser-rig browser-test
 
@@ -58,18 +59,24 @@ slow-test:
 	@scripts/setup.sh
 	$(CARGO) test --locked --no-fail-fast --package swarmcast-proto --lib --test hostile -- --ignored
 
-# Together these are `cargo test` and the Kotlin tests. Simulations run on virtual time, so they
-# take only the processor time that live video leaves.
+# Together these are `cargo test` and the Kotlin tests. Never run them side by side: `nice` does not keep a
+# simulation off a live test's sibling hyperthread, and a shared host takes more from a guest that is wholly busy.
 .PHONY: live-test simulated-test
 TESTS := $(notdir $(basename $(wildcard crates/*/tests/*.rs)) $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs)))
 SIMULATED := corpus hostile measuring simulated
+# A live test is several processes in real time, so some cores are left for their bursts.
+LIVE_JOBS ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 1) * 3 / 4)))
 live-test: bindings
-	$(CARGO) test --workspace --locked --no-fail-fast --lib --bins $(addprefix --test=,$(filter-out $(SIMULATED),$(TESTS)))
+	$(CARGO) test --workspace --locked --no-fail-fast --lib --bins $(addprefix --test=,$(filter-out $(SIMULATED),$(TESTS))) \
+		-- --test-threads=$(LIVE_JOBS)
 	$(CARGO) test --workspace --locked --doc
 	$(MAKE) --assume-old=bindings kotlin-test
 
-simulated-test:
-	. scripts/rust-path.sh && nice -n 19 cargo test --workspace --locked --no-fail-fast $(addprefix --test=,$(SIMULATED))
+# With --jobs, the shorter suites take the cores that the longest leaves idle as it ends.
+.PHONY: $(SIMULATED:%=suite-%)
+simulated-test: $(SIMULATED:%=suite-%)
+$(SIMULATED:%=suite-%): suite-%:
+	. scripts/rust-path.sh && $(if $(filter simulated,$*),,nice -n 19) cargo test --workspace --locked --test=$*
 
 # Clippy has a folder of its own, so that it does not queue for the other builds' lock.
 .PHONY: lint new-lint web-lint test-programs
