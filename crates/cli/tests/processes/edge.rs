@@ -9,7 +9,9 @@ use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 
+use swarmcast_proto::TimeDelta;
 use swarmcast_proto::edge::PermitKey;
+use swarmcast_proto::webrtc::Post;
 use swarmcast_store::key_file;
 
 use crate::rig::*;
@@ -138,6 +140,27 @@ fn an_edge_fetches_through_the_shipped_proxy_whatever_certificate_that_shows_to_
         let answer = answer_of_edge(&rig, OBJECT, [&proxy, STANDBY]);
         assert!(answer.contains(r#""edge_key":true"#), "{answer}");
     }
+}
+
+#[test]
+fn the_shipped_proxy_passes_on_a_browsers_longest_post() {
+    let rig = Rig::new();
+    let _origin = rig.origin(&format!("{FLAGS} --trusted-proxy 127.0.0.1"));
+    let (proxy, _running) = proxy(&rig, &address(&rig));
+    // A tracker skips words that it does not know.
+    let mut post = Post { secret: [7; 16], hold: TimeDelta::ZERO, parts: vec![&[b'x'; 1_400]; 11] };
+    let rest = vec![b'x'; Post::MAX_LEN - post.write().len() - size_of::<u16>()];
+    post.parts.push(&rest);
+    fs::write(rig.path("post"), post.write()).unwrap();
+
+    let flags = "--silent --insecure --noproxy * --write-out %{http_code} --data-binary @post";
+    let answer = Command::new("curl")
+        .args(flags.split(' '))
+        .args(["--unix-socket", proxy.trim_start_matches("unix:"), "https://live.test/signal"])
+        .current_dir(rig.path(""))
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&answer.stdout), "200");
 }
 
 #[test]
