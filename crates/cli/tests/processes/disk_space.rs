@@ -1,6 +1,7 @@
 //! The origin's disk fills, or holds up the saving of its input.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -50,6 +51,29 @@ fn as_the_disk_fills_only_the_log_that_saved_input_covers_is_deleted() {
     });
 }
 
+/// Records `input` as a run whose log begins at segment `first`. Until that segment is trimmed, neither the log
+/// nor the saved input is let far ahead: either could fill so small a disk before any of the log was covered.
+fn record_in_step(rig: &Rig, input: &[u8], first: usize) {
+    const SEGMENT_BYTES: usize = (32 << 20) / 64;
+    let saved_bytes = || -> usize {
+        input_files(&rig.path("data")).iter().map(|it| it.metadata().unwrap().len() as usize).sum()
+    };
+    let has_segment = |number: usize| rig.path(format!("data/log/{number:012}.seg")).exists();
+    let (mut origin, saved_before) = (rig.origin(FLAGS), saved_bytes());
+    let (mut pipe, mut fed) = (origin.child.stdin.take().unwrap(), 0);
+    for piece in input.chunks(2 * SEGMENT_BYTES) {
+        pipe.write_all(piece).unwrap();
+        fed += piece.len();
+        wait_until("the origin has caught up, or has trimmed the log", || {
+            let newest = first + fed / SEGMENT_BYTES - 1;
+            let is_logged = (newest..newest + input.len() / SEGMENT_BYTES).any(has_segment);
+            is_logged && (!has_segment(first) || saved_bytes() >= saved_before + fed)
+        });
+    }
+    drop(pipe);
+    origin.succeeds();
+}
+
 #[test]
 fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
     on_small_disk(|rig| {
@@ -63,7 +87,7 @@ fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
         bytes[1_000] ^= 1;
         fs::write(&damaged, bytes).unwrap();
         fs::File::open(&damaged).unwrap().set_modified(written).unwrap();
-        record(rig, &half, "");
+        record_in_step(rig, &half, log.len());
         assert!(!next.exists(), "nothing was trimmed");
         assert!(log.iter().all(|it| it.exists()));
         assert!(rig.output_of("export data --rendition 0").starts_with(&clip[..100_000]));
