@@ -243,6 +243,27 @@ fn a_server_that_resumes_tells_viewers_nothing_from_its_old_list() {
 }
 
 #[test]
+fn nor_does_one_that_was_paused_in_the_middle_of_a_call_to_the_other() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let pair = Pair::new(&rig, 47);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/derby");
+    wait_to_catch_up(&b);
+    for (title, path) in [("Second", "/derby/status"), ("Third", "/api/streams/derby")] {
+        on_both(&a, "PUT", "/api/streams/cup");
+        // It calls every second, and this holds the call open.
+        b.process.signal(Signal::STOP);
+        thread::sleep(std::time::Duration::from_millis(1_200));
+        a.process.signal(Signal::STOP);
+        b.process.signal(Signal::CONT);
+        b.ok("DELETE", "/api/streams/derby", "");
+        b.put("derby", &json!({ "title": title }));
+        a.process.signal(Signal::CONT);
+        assert_eq!(a.ok("GET", path, "")["title"], title);
+    }
+}
+
+#[test]
 fn a_recording_that_is_behind_a_link_is_not_said_to_be_deleted() {
     let rig = Rig::new();
     let pair = Pair::new(&rig, 41);

@@ -135,9 +135,17 @@ impl Api {
             return;
         };
         self.look();
-        let pause = self.arrivals.lock().held_until;
-        if self.catch_up().is_ok() && streams.lock().update().is_ok() {
-            self.arrivals.lock().caught_up_for = pause;
+        let Arrivals { paused_at, held_until, .. } = *self.arrivals.lock();
+        self.pair.iter().for_each(|pair| pair.refresh_after_pause(paused_at));
+        if self.host().is_ok() && streams.lock().update().is_ok() {
+            self.arrivals.lock().caught_up_for = held_until;
+        }
+    }
+
+    /// Just after a pause, the other server may seem to be away when it is not.
+    fn wait_while_behind(&self) {
+        while gateway::Api::is_behind(self) {
+            thread::sleep(Duration::from_millis(10));
         }
     }
 
@@ -307,6 +315,7 @@ impl Api {
     }
 
     fn show(&self, name: &str, caller: &ApiCaller) -> Answer {
+        self.wait_while_behind();
         let (host, id) = (self.catch_up()?, self.store.read().listed_as(name).pop());
         let streams = self.streams(caller)?;
         let found = id.as_ref().and_then(|id| Some((id, streams.get(id)?)));
@@ -330,6 +339,7 @@ impl Api {
 
     /// A ticket changes nothing, so it waits for no disk.
     fn sell(&self, body: &[u8]) -> Answer {
+        self.wait_while_behind();
         let host = self.host().or_else(|_| self.catch_up())?;
         let both = self.pair.as_ref().and_then(|pair| pair.peek());
         let catalogue = both.map_or_else(|| self.store.read(), Arc::new);

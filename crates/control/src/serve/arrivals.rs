@@ -17,6 +17,8 @@ const BACKLOG: TimeDelta = TimeDelta::secs(2);
 pub struct Arrivals {
     looked: Instant,
     catalogue: Arc<Catalogue>,
+    /// The last look before the last pause.
+    pub paused_at: Instant,
     /// Until then, a request may have waited through a pause.
     pub held_until: Instant,
     /// What that was for the last pause after which this server took in the other's changes.
@@ -25,13 +27,14 @@ pub struct Arrivals {
 
 impl Arrivals {
     pub fn new(now: Instant, catalogue: Arc<Catalogue>) -> Self {
-        Self { looked: now, catalogue, held_until: now, caught_up_for: now }
+        Self { looked: now, catalogue, paused_at: now, held_until: now, caught_up_for: now }
     }
 
     /// What a request that is read `now` can have meant. Call it ten times a second too.
     pub fn look(&mut self, now: Instant, current: Arc<Catalogue>) -> Arc<Catalogue> {
-        if now - std::mem::replace(&mut self.looked, now) > PAUSE {
-            self.held_until = now + BACKLOG;
+        let looked = std::mem::replace(&mut self.looked, now);
+        if now - looked > PAUSE {
+            (self.paused_at, self.held_until) = (looked, now + BACKLOG);
         }
         if now >= self.held_until {
             self.catalogue = current;

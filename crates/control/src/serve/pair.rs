@@ -60,8 +60,10 @@ pub struct Other {
     heard: Option<Instant>,
     pub wanted: BTreeSet<String>,
     pub inlets: Vec<Inlet>,
-    /// Why the last call to it failed, if it did, and when.
-    fault: Option<(String, Instant)>,
+    /// Why the last call to it failed, if it did.
+    fault: Option<String>,
+    /// When a call to it first failed, since it was last heard.
+    away_since: Option<Instant>,
 }
 
 /// What has become of the copy that an earlier run may have left.
@@ -192,13 +194,21 @@ impl Pair {
     }
 
     fn is_known_to_be_away(&self) -> bool {
-        let Other { heard, fault, .. } = self.other();
-        fault.is_some_and(|(_, failed)| heard <= Some(failed))
+        self.other.lock().away_since.is_some()
     }
 
     /// Takes in what the other server has, if that answers. Returns the names that it is adding.
     pub fn refresh(&self) -> Option<Vec<String>> {
         if self.is_known_to_be_away() { None } else { self.exchange(API_TIMEOUT) }
+    }
+
+    /// The same, after a pause of this process that `began` then. A call that was under way fails
+    /// because of the pause, which says nothing of the other server.
+    pub fn refresh_after_pause(&self, began: Instant) {
+        let was_away = self.other.lock().away_since.is_some_and(|it| it < began);
+        if !was_away {
+            self.exchange(API_TIMEOUT);
+        }
     }
 
     /// The same, before a stream is added under this `name`, so that both servers do not add one.
@@ -257,7 +267,7 @@ impl Pair {
     }
 
     pub fn warning(&self) -> Option<Warning> {
-        let (name, fault) = (&self.name, self.other.lock().fault.clone()?.0);
+        let (name, fault) = (&self.name, self.other.lock().fault.clone()?);
         Some(match self.has_caught_up() {
             true => Warning {
                 code: "not_replicated",
@@ -285,7 +295,8 @@ impl Pair {
             None => self.call(true, timeout)?.context("it is starting"),
         });
         let mut other = self.other.lock();
-        other.fault = outcome.as_ref().err().map(|error| (format!("{error:#}"), clock::now()));
+        other.fault = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        other.away_since = outcome.is_err().then(|| other.away_since.unwrap_or_else(clock::now));
         if outcome.is_err() {
             other.wanted.clear();
         }
@@ -380,7 +391,8 @@ impl Pair {
         let mut survivor = self.survivor();
         survivor.clear()?;
         let mut other = self.other.lock();
-        *other = Other { heard: Some(clock::now()), wanted, inlets, fault: other.fault.take() };
+        let fault = other.fault.take();
+        *other = Other { heard: Some(clock::now()), wanted, inlets, fault, away_since: None };
         Ok(true)
     }
 }
