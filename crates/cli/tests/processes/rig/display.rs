@@ -11,6 +11,7 @@ use tempfile::TempDir;
 
 use super::encoder::ffmpeg;
 use super::footage::publisher;
+use super::sound_card::SoundCard;
 use super::{Process, Rig};
 
 pub const FRAMES_PER_S: u32 = 25;
@@ -23,7 +24,7 @@ const HEIGHT: u64 = 180;
 /// What each player needs to run with no sound card and no window manager. VLC will not run as
 /// root, so it gets a user namespace in which it is an ordinary user.
 const WRAPPERS: [(&str, &str); 3] = [
-    ("ffplay", "ffplay -v error -noborder -left 0 -top 0"),
+    ("ffplay", "ffplay -v error -noborder -left 0 -top 0 -af aformat=s16:48000:stereo"),
     ("mpv", "mpv --quiet --vo=x11 --ao=null --geometry=+0+0 --no-osc"),
     (
         "vlc",
@@ -49,7 +50,8 @@ impl NumberedClip {
         let encoding = "-pix_fmt yuv420p -c:v libx264 -preset veryfast -threads 1 -g 50 \
             -sc_threshold 0 -b:v 600k -maxrate 600k -bufsize 600k -nal-hrd cbr -c:a aac";
         let recipe = format!("-f lavfi -i {bars} -f lavfi -i sine -t {seconds} {encoding} {path}");
-        Process::spawn(&mut ffmpeg(&recipe)).succeeds();
+        // On a busy machine this can take longer than the rig waits for a process.
+        assert!(ffmpeg(&recipe).status().unwrap().success());
         Self { path, first }
     }
 
@@ -71,6 +73,7 @@ impl NumberedClip {
 pub struct Display {
     server: Process,
     number: String,
+    sound_card: SoundCard,
     folder: TempDir,
 }
 
@@ -88,14 +91,16 @@ impl Display {
         command.args(flags.split(' ')).arg(folder.path()).stdout(Stdio::piped());
         let (mut server, mut number) = (Process::spawn(&mut command), String::new());
         BufReader::new(server.child.stdout.take().unwrap()).read_line(&mut number).unwrap();
-        Self { server, number: format!(":{}", number.trim()), folder }
+        let sound_card = SoundCard::start(folder.path());
+        Self { server, number: format!(":{}", number.trim()), sound_card, folder }
     }
 
     /// Makes any player that `command` runs appear here.
     pub fn attach(&self, mut command: Command) -> Command {
         let path = format!("{}:{}", self.folder.path().display(), std::env::var("PATH").unwrap());
         command.env("DISPLAY", &self.number).env("PATH", path).env("HOME", self.folder.path());
-        command.env("SDL_AUDIODRIVER", "dummy").env("SDL_RENDER_DRIVER", "software");
+        self.sound_card.attach(&mut command);
+        command.env("SDL_RENDER_DRIVER", "software");
         command.env("SDL_FRAMEBUFFER_ACCELERATION", "0").env_remove("http_proxy");
         command
     }

@@ -10,6 +10,8 @@ mod logs;
 #[cfg(target_os = "linux")]
 pub mod pebble;
 mod process;
+#[cfg(target_os = "linux")]
+mod sound_card;
 mod viewer;
 
 use std::collections::BTreeMap;
