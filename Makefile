@@ -49,7 +49,7 @@ test:
 # It goes on after a failure, and names those that failed last.
 .PHONY: test-all slow-test
 ALL_CHECKS := test slow-test cases soak everyday paired audit promises saturday obs-test crowd match browser-lines fuzz \
-	android-test docs 'dist dist-test' upgrade-test 'upgrade-test BASE=545eb595'
+	android-test docs 'dist dist-test' upgrade-test 'upgrade-test BASE=545eb595' 'upgrade-test BASE=b1cd8a3c'
 test-all:
 	@for check in $(ALL_CHECKS); do $(MAKE) $$check || failed="$$failed, $$check"; done; \
 	test -z "$$failed" || { echo "These failed$$(echo "$$failed" | sed s/,/:/)"; exit 1; }
@@ -164,9 +164,8 @@ dist-test:
 	dpkg-deb --extract dist/swarmcast_*_$$(dpkg --print-architecture).deb target/stage/installed
 	python3 -B audit/release/package.py target/stage/installed/usr/bin/swarmcast
 
-# make upgrade-test [BASE=commit]: sets a broadcast up with 0.4 or 0.5, by its own documents, and upgrades it by the changelog. It needs root.
+# make upgrade-test [BASE=commit]: sets a broadcast up with 0.6 or an earlier release, by its own documents, and upgrades it by the changelog. It needs root.
 .PHONY: upgrade-test
-upgrade-test: BASE = b1cd8a3c
 upgrade-test: web programs base-tree
 	@scripts/setup.sh chromium ffmpeg namespaces nginx pebble
 	$(MAKE) --directory $(BASE_TREE) build web

@@ -1,10 +1,10 @@
-"""Sets up a broadcast with release 0.4 or 0.5, by its own documents, and then upgrades it by the changelog.
+"""Sets up a broadcast with release 0.4, 0.5 or 0.6, by its own documents, and then upgrades it by the changelog.
 
     upgrade.py NEW_PROGRAM OLD_TREE
 
 `make upgrade-test` builds both and runs this. It is a paid broadcast with a ladder, a standby, an edge, a relay and a
 tracker, and a second one beside an HLS service. The sites' code is cut out of the old tree's documents.
-From 0.5 it has televisions too, and a `swarmcast serve` that is upgraded and then taken back.
+From 0.5 it has televisions too, and a `swarmcast serve` behind the shipped proxy, which from 0.6 is taken back.
 """
 
 import base64
@@ -19,8 +19,9 @@ from stage import ENCODER, ROOT, conclude, expect, expect_app_plays, expect_page
 
 OLD_TREE = Path(sys.argv[2]).resolve()
 OLD, NEW, WORK = str(OLD_TREE / "target/release/swarmcast"), rig.BINARY, Path(rig.WORK)
-HOSTS = {name: f"11.{nth}.0.1" for nth, name in enumerate("live standby edge tracker relay site swarm".split(), 1)}
-IS_FROM_0_4 = json.loads((OLD_TREE / "web/package.json").read_text())["version"].startswith("0.4.")
+HOSTS = {name: f"11.{nth}.0.1" for nth, name in enumerate("live standby edge tracker relay site swarm day".split(), 1)}
+RELEASE = json.loads((OLD_TREE / "web/package.json").read_text())["version"]
+IS_FROM_0_4 = RELEASE.startswith("0.4.")
 sh, said, wait_for = rig.sh, rig.said, rig.wait_for
 
 
@@ -30,8 +31,8 @@ def certify():
     rig.Pebble()
     sh(
         "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=edge.test"
-        " -addext subjectAltName=DNS:edge.test,DNS:tracker.test,DNS:site.test -addext basicConstraints=CA:FALSE"
-        " -keyout privkey.pem -out fullchain.pem && cat fullchain.pem >> trusted.crt"
+        " -addext subjectAltName=DNS:edge.test,DNS:tracker.test,DNS:site.test,DNS:day.test"
+        " -addext basicConstraints=CA:FALSE -keyout privkey.pem -out fullchain.pem && cat fullchain.pem >> trusted.crt"
         " && openssl genpkey -algorithm ed25519 -out shop.key && openssl pkey -in shop.key -pubout -out shop.pem"
     )
 
@@ -65,10 +66,18 @@ def nginx(name, servers):
     return rig.spawn(name, ["nginx", "-e", "stderr", "-p", WORK, "-c", f"{name}.conf"])
 
 
+def install(name, file):
+    """The machines share one network and one disk here, so each nginx gets its own address and folder."""
+    written = file.read_text().replace("listen 443", f"listen {HOSTS[name]}:443")
+    return nginx(name, re.sub("/etc/letsencrypt/live/[a-z.]+|/var/(lib|log)/nginx", rig.WORK, written))
+
+
 def install_edge():
-    """The machines share one network and one disk here, so the edge gets its own address and folder."""
-    written = (WORK / "live/edge-nginx.conf").read_text().replace("listen 443", f"listen {HOSTS['edge']}:443")
-    return nginx("edge", re.sub("/etc/letsencrypt/live/edge.test|/var/(lib|log)/nginx", rig.WORK, written))
+    return install("edge", WORK / "live/edge-nginx.conf")
+
+
+def install_proxy(tree):
+    return install("day", tree / "deploy/nginx/proxy.conf")
 
 
 def requests_at_edge():
@@ -151,6 +160,13 @@ def install_player(tree):
         sh(f"{modules}/.bin/vite build {name} --target esnext --base ./ --outDir ../www/{name} --emptyOutDir")
 
 
+def copy_page(folder, sold):
+    """By the old guide's command. Returns the copy's address, with a ticket."""
+    copy = re.search("curl --fail.*?'\n", (OLD_TREE / "docs/broadcaster/guide.md").read_text(), re.S)[0]
+    sh(f"mkdir www/{folder} && cd www/{folder} && CURL_CA_BUNDLE=$SSL_CERT_FILE {copy.replace('example.org', 'test')}")
+    return f"https://site.test/{folder}/#ticket=" + sold.partition("ticket=")[2]
+
+
 def television_plays(ticket):
     address = f"https://edge.test/hls/master.m3u8?ticket={ticket}"
     digests = sh(f"timeout 30 ffmpeg -nostdin -v error -i '{address}' -map 0:v:0 -frames:v 100 -f framemd5 - || true")
@@ -200,9 +216,10 @@ def terminate(*processes):
         process.wait(30)
 
 
-def serve(program):
+def serve(program, tree):
     rig.BOX.program = program
-    flags = "--cap 20Mbit --listen 127.0.0.1:7360 --input rtmp://127.0.0.1:1936 --dashboard 127.0.0.1:7396"
+    flags = "--cap 20Mbit --listen 127.0.0.1:7350 --input rtmp://127.0.0.1:1936 --dashboard 127.0.0.1:7396"
+    flags += f" --advertise day.test:443 --trusted-proxy 127.0.0.1 --page {tree}/web/dist"
     return start("serve", "Dashboard at", "serve", "--data", rig.path("day"), *flags.split())
 
 
@@ -219,29 +236,44 @@ def record(name):
     return pictures(export(match["recording"]))
 
 
-def expect_matches_to_go_on():
-    def expect_longer(claim, earlier, now):
-        is_whole = len(earlier) > 100 and now[: len(earlier)] == earlier and len(now) > len(earlier) + 100
-        expect(claim, is_whole, f"{len(earlier)} pictures became {len(now)}")
+def expect_match_to_play(release, tree):
+    proxy = install_proxy(tree)
+    encoder = rig.spawn("encoder", [*ENCODER, "-f", "flv", stream("add", release)["publish"]["main"]])
+    expect_page_plays(f"{release}: a match plays behind that release's proxy", f"https://day.test/{release}/")
+    terminate(proxy, encoder)
 
-    server = serve(OLD)
+
+def expect_longer(claim, earlier, now):
+    is_whole = len(earlier) > 100 and now[: len(earlier)] == earlier and len(now) > len(earlier) + 100
+    expect(claim, is_whole, f"{len(earlier)} pictures became {len(now)}")
+
+
+def expect_matches_to_go_on():
+    server = serve(OLD, OLD_TREE)
+    expect_match_to_play("control", OLD_TREE)
     derby, first_half = stream("add", "derby"), record("derby")
     terminate(server)
     sh("chmod 600 day/link")
-    server = serve(NEW)
+    server = serve(NEW, ROOT)
+    expect_match_to_play("new", ROOT)
     now = stream("list", "derby")
     expect("a match keeps its addresses", all(now[it] == derby[it] for it in ("page", "link", "publish")), now)
     expect("the server's link stays private", (WORK / "day/link").stat().st_mode & 0o077 == 0)
     expect_longer("the match's recording goes on", first_half, record("derby"))
     stream("remove", derby["id"], "--delete-recording")
     expect("its id deletes it", wait_for(lambda: not Path(derby["recording"]).exists(), 30))
+    terminate(server)
 
+
+def expect_to_go_back():
+    whole = pictures(export("live"))
+    server = serve(NEW, ROOT)
     cup, first_half = stream("add", "cup"), record("cup")
     terminate(server)
-    sh(f"mv {cup['recording']} day/streams/{re.search('name=([^&]+)', cup['link'])[1]}")
-    serve(OLD)
-    expect("back on 0.5, a new match keeps its link", stream("list", "cup")["link"] == cup["link"])
+    serve(OLD, OLD_TREE)
+    expect("back on 0.6, a new match keeps its link", stream("list", "cup")["link"] == cup["link"])
     expect_longer("and its recording goes on", first_half, record("cup"))
+    expect("it exports what the new release recorded", pictures(export("live")) == whole)
 
 
 # By the old release's documents.
@@ -269,6 +301,7 @@ ticket, sold = rig.run(*"ticket --data live --valid 3h".split()).stdout.strip(),
 write_site(ticket, rig.BOX.read("swarm/link").strip())
 install_player(OLD_TREE)
 old_app = expect_all_to_play("control", ticket, sold)
+old_copy = copy_page("old-copy", sold)
 tab("left open", "https://site.test/element.html")
 wait_for(lambda: tab("left open")["frames"], 60)
 terminate(*servers)
@@ -296,35 +329,27 @@ origins = {name: start(name, "Watch with", *origin_command(name), *page) for nam
 start("swarm", "Add to your page", *BESIDE_HLS)
 start("tracker", "", *TRACKER)
 start("relay", "", *RELAY)
+shutil.rmtree(WORK / "swarmcast-playlists", ignore_errors=True)
 install_edge()
 publish(*RTMPS, ":queue_size=10000")
 expect("the link is the same", rig.BOX.read("live/link").strip() == link, rig.BOX.read("live/link"))
 
-if IS_FROM_0_4:
-    rig.spawn("old-newcomer", [OLD, "watch", ticket, "--no-port-mapping", "--output", "/dev/null"])
-    tab("newly opened", "https://site.test/element.html")
-    for name, which in [(old_app.name, "left running"), ("old-newcomer", "newly started")]:
-        is_told = wait_for(lambda name=name: "upgrade" in said(name).lower(), 60)
-        expect(f"an old app, {which}, is told to upgrade", is_told, said(name)[-500:])
-    for name in ("left open", "newly opened"):
-        is_told = wait_for(lambda name=name: tab(name).get("state") == "version-too-old", 60)
-        expect(f"an old page, {name}, is told to upgrade", is_told, tab(name))
-        tab(name, "about:blank")
-else:
-    upgraded = time.time()
-    expect("an old app plays on", wait_for(lambda: len(old_app.plays(upgraded)) > 20, 60), said(old_app.name)[-500:])
-    tab("left open", "about:blank")
-    rig.BOX.program = OLD
-    expect_all_to_play("old viewers", ticket, sold)
-    rig.BOX.program = NEW
+rig.spawn("old-newcomer", [OLD, "watch", ticket, "--no-port-mapping", "--output", "/dev/null"])
+tab("newly opened", "https://site.test/element.html")
+tab("copied from the origin", old_copy)
+for name, which in [(old_app.name, "left running"), ("old-newcomer", "newly started")]:
+    is_told = wait_for(lambda name=name: "upgrade" in said(name).lower(), 60)
+    expect(f"an old app, {which}, is told to upgrade", is_told, said(name)[-500:])
+for name in ("left open", "newly opened", "copied from the origin"):
+    is_told = wait_for(lambda name=name: tab(name).get("state") == "version-too-old", 60)
+    expect(f"an old page, {name}, is told to upgrade", is_told, tab(name))
+    tab(name, "about:blank")
 
 install_player(ROOT)
 app = expect_all_to_play("new", ticket, sold)
 expect("the tracker has joined", "The tracker tracker.test:7351 has joined" in said("live"), said("tracker"))
 expect_page_plays("the edge's page plays", "https://edge.test/#ticket=" + sold.partition("ticket=")[2])
-copy = re.search("curl --fail.*?'\n", (OLD_TREE / "docs/broadcaster/guide.md").read_text(), re.S)[0]
-sh(f"mkdir www/copy && cd www/copy && CURL_CA_BUNDLE=$SSL_CERT_FILE {copy.replace('example.org', 'test')}")
-expect_page_plays("the old guide's copy of it plays", "https://site.test/copy/#ticket=" + sold.partition("ticket=")[2])
+expect_page_plays("the old guide's copy of it plays", copy_page("copy", sold))
 terminate(origins["live"])
 stopped = time.time()
 expect("the standby takes over", wait_for(lambda: len(app.plays(stopped + 8)) > 20, 60), said("standby")[-500:])
@@ -337,8 +362,7 @@ for flags in ([], ["--config", "live.toml"], ["standby"]):
     is_whole = now[: len(earlier)] == earlier and len(now) > len(earlier) + 250
     expect(f"export {flags} has the old run, and then the new", is_whole, f"{len(earlier)} pictures became {len(now)}")
 if not IS_FROM_0_4:
-    whole = pictures(export("live"))
-    rig.BOX.program = OLD
-    expect("0.5 exports what the new release recorded", pictures(export("live")) == whole)
     expect_matches_to_go_on()
+if RELEASE.startswith("0.6."):
+    expect_to_go_back()
 conclude("the old release's settings, link, tickets, sites and recording all work")
