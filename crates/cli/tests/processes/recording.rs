@@ -31,6 +31,18 @@ pub fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
 }
 
 #[test]
+fn given_the_choice_an_origin_takes_no_port_that_an_outgoing_connection_might() {
+    // Linux gives those the even ports, and listeners the odd ones.
+    Internet::run(0, |_| {
+        for _ in 0..12 {
+            let rig = Rig::new();
+            let _origin = rig.origin("--listen 0.0.0.0:0 --cap 1Mbit");
+            assert_eq!(rig.address().parse::<SocketAddr>().unwrap().port() % 2, 1);
+        }
+    });
+}
+
+#[test]
 fn the_link_names_a_real_address_and_survives_a_restart_and_the_key_stays_private() {
     // In a network of its own, the origin sets no rule in the machine's firewall.
     Internet::run(0, |_| {

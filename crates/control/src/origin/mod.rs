@@ -341,18 +341,12 @@ pub fn listen(args: &ServerArgs) -> Result<Udp> {
     Ok(socket)
 }
 
-/// Browsers need the same port number for TCP, so given the choice it takes one that is free there.
+/// Browsers need the same port number for TCP, so given the choice it lets TCP choose. Linux then offers one
+/// that it keeps from outgoing connections, which could otherwise take it before the gateway opens.
 fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
-    // These are held, so that none is offered twice.
-    let mut unfit = Vec::new();
-    loop {
-        let socket = address::listen(address)?;
-        let has_choice = address.port() == 0 && unfit.len() < MOST_UNFIT_PORTS;
-        if !has_choice || TcpListener::bind(socket.local_addr()?).is_ok() {
-            return Ok(socket);
-        }
-        unfit.push(socket);
-    }
+    let choose = |_| Udp::bind(TcpListener::bind(address).ok()?.local_addr().ok()?).ok();
+    let chosen = (address.port() == 0).then(|| (0..MOST_UNFIT_PORTS).find_map(choose));
+    chosen.flatten().map_or_else(|| address::listen(address), Ok)
 }
 
 /// What viewers know this host as.
