@@ -13,8 +13,12 @@ for number, case in enumerate(("room", "full")):
     feed.to(origin.name, origin), feed.to(standby.name, standby)
     feed.until(5)
     if case == "full":
-        used = shutil.disk_usage(disk).used
-        sp.run(["mount", "-o", f"remount,size={used}", disk], check=True)
+        # A standby writes all the time, and a disk cannot be made smaller than what it holds.
+        size = shutil.disk_usage(disk).used + (16 << 20)
+        sp.run(["mount", "-o", f"remount,size={size}", disk], check=True)
+        sp.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k"], stderr=sp.DEVNULL)
+        if shutil.disk_usage(disk).free:
+            failed("the disk is not full")
     feed.until(25)
     words = run("check", link, text=True).stdout + said(origin.name) + said(standby.name)
     is_told = bool(re.search(r"space|full.disk|disk.(is.)?full", words))

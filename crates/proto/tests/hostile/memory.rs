@@ -6,11 +6,13 @@ use crate::rig::*;
 
 /// The heap bytes of the origin, a viewer that stayed throughout, and any tracker.
 fn held_after(minutes: u16, has_tracker: bool) -> Vec<i64> {
-    let mut swarm = Swarm::playing(0);
+    let mut swarm = Swarm::default();
     // The dashboard's sample remembers who has left, which must have reached its limit in a minute.
     let mut params = swarmcast_proto::Params::DEFAULT;
     params.survey.memory = TimeDelta::secs(30);
     swarm.params = Some(Box::leak(Box::new(params)));
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.gather(0);
     let tracker = has_tracker.then(|| swarm.start_tracker(Rate::kbps(10_000)));
     swarm.gather(6);
     for newcomer in 0..minutes * 20 {
@@ -20,6 +22,9 @@ fn held_after(minutes: u16, has_tracker: bool) -> Vec<i64> {
         swarm.forget_the_past();
         swarm.run(TimeDelta::secs(3));
         assert!(swarm.is_playing(swarm.audience[0]));
+        // A server reads its sample all the time, and those who have left are forgotten then.
+        let now = swarm.now;
+        swarm.origin().0.role.poll_screens(now);
     }
     // The checkers share the nodes' generations, and would keep them from being freed.
     swarm.promises = Default::default();
