@@ -313,7 +313,8 @@ impl Tally {
             return;
         }
         let mut step = Summary { began: now, last_on_air: now, ..Summary::default() };
-        for (rendition, swarm) in &snapshot.renditions {
+        // A standby has the same generations and hears the same viewers, and the two bills are added.
+        for (rendition, swarm) in snapshot.renditions.iter().filter(|_| *is_active) {
             let viewers = swarm.watching as f64 * (1.0 - self.stopped_share);
             let on_time = swarm.on_time.unwrap_or(1.0);
             let viewer_ms = viewers * elapsed.as_millis() as f64;

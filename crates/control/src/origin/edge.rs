@@ -295,6 +295,8 @@ impl EdgeMeter {
             (&snapshot.renditions, playing_share),
             egress + drawn,
         );
+        // A standby hears the viewers too, but knows nothing of what the other origin sends them.
+        let offload = offload.filter(|_| snapshot.is_active);
         let count = |name, help, count: u64| Figure::new(name, help, count as f64);
         let refused = |it: &EdgeStats| {
             it.refused[Purpose::Repair as usize] + it.refused[Purpose::NoPath as usize]
