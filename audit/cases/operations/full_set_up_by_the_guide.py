@@ -1,6 +1,6 @@
 """Steps 2 to 8 of docs/broadcaster/guide.md, run as written on four machines, pass the check and play by HLS.
 
-Each machine is a set of namespaces. guide_stand_ins.sh plays ssh, systemctl, certbot and apt-get, and ffmpeg plays OBS.
+Each machine is a set of namespaces. _guide_stand_ins.sh plays ssh, systemctl, certbot and apt-get. ffmpeg plays OBS.
 """
 
 import os
@@ -66,7 +66,7 @@ names(ca="11.9.0.1", **ADDRESSES)
 Pebble()
 sh(f"mkdir bin && ln -s {BINARY} bin/swarmcast")
 for program in ["ssh", "systemctl", "certbot", "apt-get"]:
-    os.symlink(Path(__file__).resolve().with_name("guide_stand_ins.sh"), path(f"bin/{program}"))
+    os.symlink(Path(__file__).resolve().with_name("_guide_stand_ins.sh"), path(f"bin/{program}"))
 os.environ.update(PATH=f"{path('bin')}:{os.environ['PATH']}", WORK=WORK, UNITS=os.path.abspath("deploy/systemd"))
 sh("ip link add lan up type bridge && ip addr add 12.0.0.254/24 dev lan")
 sh("ffmpeg -v error -f lavfi -i testsrc2=size=160x90:rate=25 -f lavfi -i sine -t 60 -g 50 -pix_fmt yuv420p clip.mp4")
