@@ -16,7 +16,7 @@ HAS_EXTENSIONS = 0x10
 TERM_TAG = 42
 # The events whose bytes are in the output.
 WRITTEN = ("played", "late")
-SYSCALL = re.compile(r"([\d.]+) (\w+)\(\d+<([^>]*\.seg)>.* = (\d+)[^<]*<([\d.]+)>")
+SYSCALL = re.compile(r"([\d.]+) (\w+)\(\d+<([^>]*/log/\d+\.seg)>.* = (\d+)[^<]*<([\d.]+)>")
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """Hundreds of honest viewers behind one address, which must cost them nothing while nobody else wants what they use."""
 
 import asyncio
+import itertools
 import socket
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -89,17 +90,30 @@ def crowd_of_websockets(target):
     return f"all {wanted} WebSockets stayed open"
 
 
+def permits_of(caller, viewers):
+    """nginx limits each lease, so each viewer takes one for its permit. Permits outlast leases, so it gives that back."""
+    permits = []
+    for holder in range(2, 2 + viewers):
+        grant = next(filter(None, (caller.lease(holder, REPAIR, whole_stream=False) for _ in range(10))), None)
+        understood(grant and grant.permit, f"only {len(permits)} of {viewers} viewers got a permit")
+        caller.lease(holder, None)
+        permits.append(grant.permit)
+    return itertools.cycle(permits)
+
+
 def fetch_from_the_edge(target, load, source, viewers):
     """So many viewers at `source` ask for each object at the same moment. nginx counts requests, so they take only a part."""
     caller, grants = Caller(target, source), []
+    permits = permits_of(caller, viewers)
     follow = lambda: grants.extend(filter(None, [caller.lease(1, REPAIR, whole_stream=False)]))
     follow()
     understood(grants, "it got no lease, so it knows no object's name")
     load.at_rate(1, follow)
 
     async def fetch():
+        headers = b"Accept: */*;lease=%s\r\nRange: bytes=0-999\r\n\r\n" % next(permits)
         reader, writer = await asyncio.open_connection(*target.edge, local_addr=(source, 0))
-        writer.write(get(object_path(grants[-1], newest_object(grants[-1]) - 1))[:-2] + b"Range: bytes=0-999\r\n\r\n")
+        writer.write(get(object_path(grants[-1], newest_object(grants[-1]) - 1))[:-2] + headers)
         load.seen[source, int((await reader.read())[9:12])] += 1
         writer.close()
 

@@ -1,6 +1,7 @@
 """Requests to a tracker, written from docs/spec/messages.md."""
 
 import os
+import re
 import socket
 import struct
 import time
@@ -17,7 +18,7 @@ REPAIR, NO_PATH = 0, 1
 DEFAULTER_TAG, RENDITION_TAG = 10, 16
 GRANTED = 0
 
-Grant = namedtuple("Grant", "rate burst duration_s span key count nonce seq")
+Grant = namedtuple("Grant", "rate burst duration_s span key count nonce seq permit")
 
 
 def newest_object(grant):
@@ -86,7 +87,8 @@ class Caller:
         self.retry_after_s = reply and int.from_bytes(reply[:2], "big") / 1000
         if reply and reply[2] == GRANTED:
             rate, burst, duration_us, span, key, count, nonce, seq = struct.unpack_from(">4xIIIB4xQ8x5sQI", reply)
-            return Grant(rate, burst, duration_us / 1e6, span, key, int.from_bytes(count, "big") >> 3, nonce, seq)
+            permit = re.search(rb"\x0f\x20([\w-]{32})", reply)
+            return Grant(rate, burst, duration_us / 1e6, span, key, int.from_bytes(count, "big") >> 3, nonce, seq, permit and permit[1])
 
 
 class WebSocketCaller(Caller):

@@ -80,7 +80,7 @@ def end_broadcast(s, *origins):
 
 @run
 def recorded_match(binary, seed):
-    """Each origin is killed in turn and returns, and then a disk hangs. Their two folders must give the whole match."""
+    """Each origin is killed in turn and returns, and then a disk hangs. Either folder must give the whole match."""
     s = Stage(binary, seed, [(30, USUAL), (10, QUIET), (56, USUAL)])
     a, b, homes = s.server_host(1), s.server_host(2), s.make_homes(40, "home")
     first, second = pair(s, a, b, 20000, *DECLARED)
@@ -109,18 +109,15 @@ def recorded_match(binary, seed):
     early = stretches(video, standing_by)
     clip = stretches(video, export(s, "a", "b", "--from", "19s", "--for", "40s"))
     has_early = len(early) == 1 and early[0][0] == 0 and early[0][1] >= (asked - 0.5) * FPS
-    lost_only_downtime = all(
-        len(it) == 2
-        and (it[0][0], it[1][1]) == (0, frames)
-        and it[0][1] >= (down - 0.2) * FPS
-        and it[0][1] < it[1][0] <= (back.ready - r.began + 2.1) * FPS
-        for it, down, back in zip(alone, (killed, killed_too), (first, second), strict=True)
-    )
     verified = [command(s, a, "verify", f"{WORK}/{folder}")[0] for folder in "ab"]
     takeovers = [(at - 2, at + 5) for at in (killed, killed_too, hung)]
     return r, [
         ("P131", has_early, f"after {asked:.0f} s of standing by, the running standby's folder gave frames {early}"),
-        ("P131 P134", lost_only_downtime, f"killed at {killed:.2f} and {killed_too:.2f} s, each alone gave {alone}"),
+        (
+            "P131 P134 P4550",
+            alone == [[(0, frames)]] * 2,
+            f"killed at {killed:.2f} and {killed_too:.2f} s, each alone gave {alone}",
+        ),
         ("P132", joined == [[(0, frames)]] * 2, f"of {frames} frames, the two folders in each order gave {joined}"),
         ("P133", clip == [(18 * FPS, 60 * FPS)], f"--from 19s --for 40s, over both kills, gave frames {clip}"),
         ("P69 P72", verified == [0, 0], f"verify exited with {verified}"),

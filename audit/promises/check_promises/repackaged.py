@@ -51,8 +51,8 @@ class Match(Stage):
         for it in log:
             it.frame = min(bisect.bisect(self.starts, it.offset), len(self.went)) - 1
             it.went = self.went[it.frame]
-            later = (at for at, size in syncs.get(it.path, []) if size >= it.end and at >= it.went - (not it.length))
-            it.synced = next(later, 1e9)
+            done = (at for path, end in it.copies for at, size in syncs.get(path, []) if size >= end)
+            it.synced = min((at for at in done if at >= it.went - (not it.length)), default=1e9)
         return log
 
     def place(self, run):

@@ -254,8 +254,9 @@ def generations_in(video, signed, path, body):
     epoch, first, count = named_by(path)
     found = []
     for seq in range(first, first + count):
-        entry = signed.get(f"{epoch:0>29}-{seq:010}")
         at = 2 + body[1] if len(body) > 1 and body[0] & 0x10 else 1
+        # A path names the epoch, in which two terms may each have a generation at one place.
+        entry = signed.get((f"{epoch:0>29}-{seq:010}", body[at + 28 : at + 60].hex()))
         if not entry or len(body) < at + 124:
             return None
         blocks = max(1, math.ceil(entry.length / (1099 if body[0] & 0x20 else 1175)))
@@ -270,7 +271,7 @@ def generations_in(video, signed, path, body):
 
 def judge_objects(video, record, viewers):
     """The verdicts, and each viewer's generations in the order that it got them."""
-    signed = {it.number: it for it in record.log if it.is_signed and it.is_input}
+    signed = {(it.place, it.hash): it for it in record.log if it.is_signed and it.is_input}
     fetched = [it for viewer in viewers for it in viewer.objects]
     held = {key: generations_in(video, signed, *key) for key in {(it.url, it.body) for it in fetched}}
     wrong = [it.url for it in fetched if not held[it.url, it.body] or not it.length == len(it.body) <= 152000]
