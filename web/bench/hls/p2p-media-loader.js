@@ -7,7 +7,7 @@ import { HlsJsP2PEngine } from "p2p-media-loader-hlsjs";
 import { play, settings } from "./play.js";
 
 const core = {
-  highDemandTimeWindow: 4,
+  ...TUNING,
   announceTrackers: [`ws://${settings.tracker}:8000`],
   rtcConfig: { iceServers: [{ urls: `stun:${settings.tracker}:7351` }] },
 };

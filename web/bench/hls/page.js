@@ -1,18 +1,18 @@
 import { writeFileSync } from "node:fs";
 import { build } from "esbuild";
 import { here } from "../../test/rig/network.js";
+import { CONSTANTS } from "../rival/index.js";
 
 /** Bundles a system's page into `folder`, as a broadcaster would. */
 export async function buildPage(name, folder) {
-  const core = "node_modules/p2p-media-loader-core/dist/p2p-media-loader-core.es.js";
   await build({
     entryPoints: { page: here(`../../bench/hls/${name}.js`) },
     outdir: folder,
     alias: {
-      "p2p-media-loader-core": here(`../../bench/${core}`),
       "shaka-player": here("../../../target/tools/shaka-player.js"),
       "our-loader": here("../../lib/hls.js"),
     },
+    define: CONSTANTS,
     format: "esm",
     bundle: true,
     splitting: true,

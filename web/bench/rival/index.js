@@ -10,16 +10,16 @@ import { here } from "../../test/rig/network.js";
 const SEGMENTER = `-loglevel error -analyzeduration 200k -f mpegts -i - -c copy -f hls -hls_time 1
   -hls_list_size 12 -hls_flags delete_segments+temp_file`;
 
+/** $TUNING is JSON that overrides its core's settings. Its makers leave the diagnostics out too. */
+export const CONSTANTS = { TUNING: process.env.TUNING ?? "{}", __P2PML_DIAGNOSTICS__: "false" };
+
 /** Bundles the page as a broadcaster would, and returns its folder. */
 export async function buildPage(network) {
   const folder = scratchFolder(network);
-  const core = here(
-    "../../bench/node_modules/p2p-media-loader-core/dist/p2p-media-loader-core.es.js",
-  );
   await build({
     entryPoints: [here("../../bench/rival/page.js")],
     outfile: `${folder}/page.js`,
-    alias: { "p2p-media-loader-core": core },
+    define: CONSTANTS,
     bundle: true,
     minify: true,
   });

@@ -5,7 +5,7 @@ import { HlsJsP2PEngine } from "p2p-media-loader-hlsjs";
 
 const origin = location.hash.slice(1);
 const core = {
-  highDemandTimeWindow: 2,
+  ...TUNING,
   announceTrackers: [`ws://${origin}:8000`],
   rtcConfig: { iceServers: [{ urls: `stun:${origin}:7351` }] },
 };
