@@ -1,6 +1,5 @@
 // It shares only whole segments, so on both workloads it plays 14 s from the end: hls.js's own three
-// segments, and the 2 s more that we allow ourselves. By default it would fetch everything within
-// 15 s of the playhead from the CDN, which is all of it, so that is cut to one segment.
+// segments, and the 2 s more that we allow ourselves. TUNING is from ../rival/index.js.
 
 import Hls from "hls.js";
 import { HlsJsP2PEngine } from "p2p-media-loader-hlsjs";

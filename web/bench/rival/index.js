@@ -10,8 +10,17 @@ import { here } from "../../test/rig/network.js";
 const SEGMENTER = `-loglevel error -analyzeduration 200k -f mpegts -i - -c copy -f hls -hls_time 1
   -hls_list_size 12 -hls_flags delete_segments+temp_file`;
 
-/** $TUNING is JSON that overrides its core's settings. Its makers leave the diagnostics out too. */
-export const CONSTANTS = { TUNING: process.env.TUNING ?? "{}", __P2PML_DIAGNOSTICS__: "false" };
+/** The best of six tunings, in journal 5950. $TUNING, which is JSON, takes its place. */
+const BEST = {
+  urgentBufferThreshold: 2,
+  simultaneousP2PDownloads: 6,
+  p2pNotReceivingBytesTimeoutMs: 5000,
+};
+/** What its pages are bundled with. Its makers' own bundles leave the diagnostics out too. */
+export const CONSTANTS = {
+  TUNING: process.env.TUNING ?? JSON.stringify(BEST),
+  __P2PML_DIAGNOSTICS__: "false",
+};
 
 /** Bundles the page as a broadcaster would, and returns its folder. */
 export async function buildPage(network) {

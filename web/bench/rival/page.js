@@ -1,4 +1,5 @@
 // hls.js with p2p-media-loader, tuned to stay within 8 s. The origin's address follows the #.
+// TUNING is from index.js.
 
 import Hls from "hls.js";
 import { HlsJsP2PEngine } from "p2p-media-loader-hlsjs";

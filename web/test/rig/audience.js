@@ -134,13 +134,15 @@ export function summarise(visits, began) {
   const first = ({ sightings }) => sightings[0]?.at ?? Infinity;
   const watchedMs = (visit) => Math.max(0, visit.closedAt - first(visit));
   // A frame is as old as it gets just before the next one seen, or the tab's closing, replaces it.
-  const spells = visits.flatMap(({ sightings, closedAt }) =>
+  const spellsOf = ({ sightings, closedAt }) =>
     sightings.map(({ at, frame }, index) => {
       const until = sightings[index + 1]?.at ?? closedAt;
       return { ms: until - at, age: ageOf({ at: until, frame }, began) };
-    }),
-  );
-  const stalls = spells.filter(({ ms }) => ms > STALL_MS);
+    });
+  const isStall = ({ ms }) => ms > STALL_MS;
+  const share = (holds) => visits.filter(holds).length / visits.length;
+  const spells = visits.flatMap(spellsOf);
+  const stalls = spells.filter(isStall);
   const [played, skipped] = [total((it) => it.played), total((it) => it.skipped)];
   return {
     tabs: visits.length,
@@ -148,6 +150,8 @@ export function summarise(visits, began) {
     delay_s: percentiles(spells.map(({ age }) => age)),
     first_picture_s: percentiles(visits.map((it) => (first(it) - it.openedAt) / 1000)),
     after_loading_s: percentiles(visits.map((it) => (first(it) - it.playerAt) / 1000)),
+    started_in_1s: share((it) => first(it) - it.openedAt <= 1000),
+    never_stalled: share((it) => it.sightings.length > 0 && !spellsOf(it).some(isStall)),
     stalls: stalls.length,
     stalled: stalls.reduce((sum, { ms }) => sum + ms, 0) / total(watchedMs),
     stalled_150ms:
