@@ -1,5 +1,6 @@
 //! Decides where one run of one rendition is cut into pieces.
 
+use std::num::Wrapping;
 use std::time::Duration;
 
 use blake3::Hasher;
@@ -38,6 +39,8 @@ struct Keyframe {
     digest_before: u64,
     /// Has the content from it on.
     hasher: Hasher,
+    /// The [`Step::cues`] from it on.
+    cues: Wrapping<u32>,
 }
 
 impl Cutter {
@@ -46,8 +49,10 @@ impl Cutter {
         let mut cutter = Self::default();
         for generation in earlier {
             let &Manifest { id, keyframe, .. } = generation.manifest();
-            cutter.probe.push(generation.bytes(), keyframe);
-            cutter.keyframe.seq = if keyframe { id.seq } else { cutter.keyframe.seq };
+            if keyframe {
+                cutter.keyframe = Keyframe { seq: id.seq, ..Keyframe::default() };
+            }
+            cutter.keyframe.cues += cutter.probe.push(generation.bytes(), keyframe).cues;
         }
         if let Some(last) = earlier.last() {
             cutter.begin(last.id().next(), Duration::ZERO, false);
@@ -92,7 +97,7 @@ impl Cutter {
         self.has_just_broken = step.is_break;
         if keyframe {
             let digest_before = digest(&self.hasher);
-            self.keyframe = Keyframe { seq: id.seq, date, digest_before, hasher: Hasher::new() };
+            self.keyframe = Keyframe { seq: id.seq, date, digest_before, ..Keyframe::default() };
             self.is_at_keyframe = true;
         }
         let is_due = self.open.as_ref().map_or(keyframe, |piece| {
@@ -113,6 +118,8 @@ impl Cutter {
         piece.seqs.end = id.seq + 1;
         piece.duration += step.duration;
         (piece.bytes, piece.frames) = (piece.bytes + step.bytes, piece.frames + step.frames);
+        piece.cues += step.cues;
+        self.keyframe.cues += step.cues;
         self.hasher.update(content);
         if self.is_at_keyframe {
             self.keyframe.hasher.update(content);
@@ -129,13 +136,16 @@ impl Cutter {
             if self.is_at_keyframe { (keyframe.seq, keyframe.date) } else { (id.seq, date) };
         if let Some(piece) = &mut ended {
             (piece.seqs.end, piece.is_continued) = (start, !self.is_at_keyframe && !is_break);
-            piece.digest = if self.is_at_keyframe { keyframe.digest_before } else { piece.digest };
+            if self.is_at_keyframe {
+                (piece.digest, piece.cues) = (keyframe.digest_before, piece.cues - keyframe.cues);
+            }
         }
         self.hasher = if self.is_at_keyframe { keyframe.hasher.clone() } else { Hasher::new() };
         self.open = Some(Piece {
             epoch: id.epoch,
             keyframe: keyframe.seq,
             seqs: start..start,
+            cues: keyframe.cues,
             date,
             follows_break: is_break || inherits_break,
             ..Piece::default()

@@ -9,7 +9,7 @@ use swarmcast_media::hls::Description;
 use swarmcast_proto::MAX_RENDITIONS;
 
 use super::languages::Languages;
-use super::names::Content;
+use super::names::{Content, Track};
 use super::pieces::{Piece, TARGETS, longest};
 
 /// Pieces are kept for this long beyond the window, for players that hold an older playlist.
@@ -29,19 +29,24 @@ pub(super) struct Heading {
 /// Names the newest piece of a live playlist. It is that playlist's entity tag. See journal 2650.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Tag {
-    pub rendition: usize,
+    pub track: Track,
     pub number: u64,
     mark: u64,
 }
 
 impl Tag {
-    pub fn parse(text: &str, rendition: usize) -> Option<Self> {
+    fn of(piece: &Piece, track: Track) -> Self {
+        let cues = if track.is_subtitles() { piece.all_cues().0 } else { 0 };
+        Self { track, number: piece.number(), mark: piece.mark() ^ u64::from(cues) }
+    }
+
+    pub fn parse(text: &str, track: Track) -> Option<Self> {
         let (number, mark) = text.trim_matches('"').split_once('~')?;
-        Some(Self {
-            rendition,
-            number: number.parse::<u32>().ok()?.into(),
-            mark: mark.parse().ok()?,
-        })
+        Some(Self { track, number: number.parse::<u32>().ok()?.into(), mark: mark.parse().ok()? })
+    }
+
+    pub fn rendition(self) -> usize {
+        self.track.rendition.into()
     }
 }
 
@@ -137,14 +142,14 @@ impl Timeline {
         self.pieces.push_back(piece);
     }
 
-    /// That of the playlists of this `rendition`.
-    pub fn tag(&self, rendition: usize) -> Option<Tag> {
-        self.pieces.back().map(|it| Tag { rendition, number: it.number(), mark: it.mark() })
+    /// That of the playlists of this `track`.
+    pub fn tag(&self, track: Track) -> Option<Tag> {
+        self.pieces.back().map(|it| Tag::of(it, track))
     }
 
-    /// Whether it has other video than a cache has `had` under the same number, or before that.
+    /// Whether it has other segments than a cache has `had` under the same number, or before that.
     pub fn contradicts(&self, had: Tag) -> bool {
-        self.place_of(had.number).is_some_and(|it| self.pieces[it].mark() != had.mark)
+        self.place_of(had.number).is_some_and(|it| Tag::of(&self.pieces[it], had.track) != had)
     }
 
     /// The same, or it has yet to reach that number.

@@ -332,7 +332,7 @@ impl Hls {
         if let File::Playlist { track, is_replay, .. } = file {
             wish.patience =
                 if is_shared && has_other_origin && !is_replay { SHORT_HOLD } else { HOLD };
-            wish.had = request.cached_tag.and_then(|it| Tag::parse(it, track.rendition.into()));
+            wish.had = request.cached_tag.and_then(|it| Tag::parse(it, track));
             state.standing.lock().has_players |= !is_replay;
         }
         let answer = self.0.playlists.get(state, wish).await;

@@ -79,6 +79,10 @@ impl Track {
         Some(Self { rendition, content, silence })
     }
 
+    pub fn is_subtitles(self) -> bool {
+        matches!(self.content, Content::Subtitles(_))
+    }
+
     pub fn has_picture(self) -> bool {
         matches!(self.content, Content::Muxed | Content::Picture)
     }
@@ -129,8 +133,8 @@ impl fmt::Display for File {
                 if edition == 0 { write!(f, ".m3u8") } else { write!(f, "-{edition}.m3u8") }
             }
             Self::Segment { track, name: SegmentName { first, count } } => {
-                let is_text = matches!(track.content, Content::Subtitles(_));
-                write!(f, "{track}-{count}-{first}.{}", if is_text { "vtt" } else { "ts" })
+                let suffix = if track.is_subtitles() { "vtt" } else { "ts" };
+                write!(f, "{track}-{count}-{first}.{suffix}")
             }
         }
     }
@@ -221,8 +225,8 @@ impl Secret {
         Seal(self.hash("seal", []).finalize().into())
     }
 
-    /// The name of the segment of these `pieces`. Unless they are signed, a term goes with it.
-    pub fn segment_name(&self, pieces: &[&Piece]) -> (SegmentName, Option<Epoch>) {
+    /// The name of a `track`'s segment of these `pieces`. Unless they are signed, a term goes with it.
+    pub fn segment_name(&self, track: Track, pieces: &[&Piece]) -> (SegmentName, Option<Epoch>) {
         let (first, last) = (pieces[0], pieces[pieces.len() - 1]);
         let is_linked =
             |one: &&Piece, next: &&Piece| next.signed.is_some_and(|it| it.previous == one.mark());
@@ -231,7 +235,9 @@ impl Secret {
             let lead_in = if first.keyframe == first.seqs.start { 0 } else { signed.previous };
             let facts =
                 pieces.iter().map(|it| it.digest).chain([lead_in, last.is_cut_short.into()]);
-            let hash = self.hash("video", facts);
+            // Two origins with the same video may have other subtitles. See journal 5700.
+            let cues = pieces.iter().filter(|_| track.is_subtitles()).map(|it| it.cues.0.into());
+            let hash = self.hash("video", facts.chain(cues));
             let first = signed.number * DIGESTS + digest(&hash) % DIGESTS;
             return (SegmentName { first, count: pieces.len() as u8 }, None);
         }

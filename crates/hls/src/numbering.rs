@@ -85,7 +85,9 @@ impl Numbering {
     /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.
     pub fn add(&mut self, mut piece: Piece) -> Piece {
         let rendition = piece.rendition();
-        let previous = self.timeline(rendition).pieces.back().map(Piece::mark);
+        let last = self.timeline(rendition).pieces.back();
+        let previous = last.map(Piece::mark);
+        piece.earlier_cues = last.map(Piece::all_cues).unwrap_or_default();
         let stand_ins =
             if piece.follows_break { self.stand_ins_before(&piece) } else { Vec::new() };
         let named = stand_ins

@@ -85,6 +85,11 @@ impl HlsPackager {
         self.hls.0.state.standing.lock().has_other_video = true;
     }
 
+    /// This origin times subtitles by their arrival.
+    pub fn note_live_subtitles(&self) {
+        self.hls.0.state.standing.lock().has_live_subtitles = true;
+    }
+
     /// Whether players may have yet to fetch the end, which with no replay goes with the origin.
     pub fn is_awaited(&self) -> bool {
         let state = &self.hls.0.state;

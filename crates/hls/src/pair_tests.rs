@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::thread::sleep;
 
 use swarmcast_media::ts::Packet;
 use swarmcast_media::ts::samples::{clock_reading, tables};
+use swarmcast_media::{InputReader, MediaTime, Part, TimedEvent, TsHandling};
 use swarmcast_proto::wire::term_fields::TERM;
 use swarmcast_proto::wire::{SignedExtensions, Term};
 use swarmcast_proto::{Epoch, Generation, GenerationId, HlsCutter, Manifest, TimeDelta};
 use tempfile::TempDir;
 
 use super::standing::Partner;
-use super::tests::segments;
+use super::tests::{MUXED, segments};
 use super::witness::Witness;
 use super::writer::Writer;
 use super::*;
@@ -38,11 +40,47 @@ struct Origin {
     pace: u64,
     /// What tells its encoder's video from another's.
     encoder: u8,
+    /// If it has subtitles: each group has a cue, which it times so many ticks after the keyframe.
+    cue_lag: Option<i64>,
     folder: TempDir,
 }
 
 fn epoch(nth: u64) -> Epoch {
     Epoch { count: 1_800_000_000 + nth, nonce: (nth + 1) * 0x101, rendition: 0 }
+}
+
+/// The film as fragmented MP4. Its pictures are so large that each is a part.
+static PACKAGED: LazyLock<Vec<Part>> = LazyLock::new(|| {
+    let flv_tag = |ms: u64, body: &[u8]| {
+        let [len, ms] = [body.len() as u32, ms as u32].map(u32::to_be_bytes);
+        [&[9], &len[1..], &ms[1..], &[0; 4], body, &[0; 4]].concat()
+    };
+    let settings = b"\x17\0\0\0\0\x01\x42\0\x0a\xff\xe1\0\x07\x67\x42\0\x0a\xf8\x41\xa2\x01\0\x04\x68\xce\x38\x80";
+    let mut flv = [&b"FLV\x01\x01\0\0\0\x09\0\0\0\0"[..], &flv_tag(0, settings)].concat();
+    for picture in 0..=10 * GROUP {
+        let [kind, unit] = if picture.is_multiple_of(GROUP) { [0x17, 0x65] } else { [0x27, 0x41] };
+        let head = [kind, 1, 0, 0, 0, 0, 0, 0x40, 1, unit];
+        flv.extend(flv_tag(100 * picture, &[&head[..], &[0xaa; 0x4000]].concat()));
+    }
+    let parts = InputReader::new(TsHandling::Package).push(clock::now(), &flv).unwrap();
+    assert!(parts.iter().all(|it| it.frames == 1));
+    parts
+});
+
+/// These `pictures` of that, with a cue that begins `lag` ticks after each keyframe.
+fn subtitled(pictures: Range<u64>, lag: i64) -> Vec<u8> {
+    let mut parts = PACKAGED[pictures.start as usize..pictures.end as usize].to_vec();
+    for part in parts.iter_mut().filter(|it| it.keyframe) {
+        part.add_event(&TimedEvent {
+            scheme: TimedEvent::WEBVTT.into(),
+            value: "fr".into(),
+            id: part.start.as_secs() as u32,
+            time: MediaTime::from_ticks(part.time.ticks() + lag),
+            duration: Some(90_000),
+            data: "But !".into(),
+        });
+    }
+    parts.into_iter().flat_map(|it| it.bytes).collect()
 }
 
 fn open_hls(folder: &Path, copy: PastWatch) -> Hls {
@@ -97,6 +135,7 @@ impl Origin {
             next,
             pace: 1,
             encoder: 0,
+            cue_lag: None,
             folder,
         };
         origin.record(logged);
@@ -133,6 +172,9 @@ impl Origin {
         for picture in pictures.clone() {
             bytes.extend(clock_reading(picture * TICKS));
             *bytes.last_mut().unwrap() = !self.encoder;
+        }
+        if let Some(lag) = self.cue_lag {
+            bytes = subtitled(pictures.clone(), lag);
         }
         let mut extensions = SignedExtensions::default();
         self.next.1.inspect(|it| extensions.set(TERM, it));
@@ -191,7 +233,11 @@ impl Origin {
     }
 
     fn playlist(&self) -> String {
-        let (status, _, body) = self.get("m0-2.m3u8", None);
+        self.playlist_of("m0-2.m3u8")
+    }
+
+    fn playlist_of(&self, file: &str) -> String {
+        let (status, _, body) = self.get(file, None);
         assert_eq!(status, 200);
         std::io::read_to_string(flate2::read::GzDecoder::new(&body[..])).unwrap()
     }
@@ -207,8 +253,12 @@ impl Origin {
 
     /// What it lists to a player that is not behind our nginx.
     fn listed_plainly(&self) -> Listed {
+        self.listed_plainly_in("m0-2.m3u8")
+    }
+
+    fn listed_plainly_in(&self, file: &str) -> Listed {
         let wish = Wish {
-            file: "m0-2.m3u8".parse().unwrap(),
+            file: file.parse().unwrap(),
             look: Look { withheld: 0, is_undated: false },
             patience: Duration::ZERO,
             is_shared: false,
@@ -358,6 +408,70 @@ fn no_address_has_two_contents_and_our_nginx_is_given_no_number_again() {
     assert!(second.listed().keys().min() > had.keys().max());
 }
 
+const SUBTITLES: &str = "s0_0-2.m3u8";
+
+/// Two origins with one feed, parted since the fifth second. The second times each cue `lag` ticks later.
+fn parted_with_subtitles(lag: i64) -> [Origin; 2] {
+    // A writer marks as a break all that comes within a second of its stream's start, as all does here.
+    let mut opening = Origin { cue_lag: Some(0), ..Origin::on_disk(&[], 0) };
+    opening.send(0..30);
+    let mut first = Origin { cue_lag: Some(0), ..Origin::taking_over(&opening.logged, 1) };
+    first.send(30..50);
+    let mut second =
+        Origin { cue_lag: Some(lag), pace: 2, ..Origin::taking_over(&first.logged, 2) };
+    second.has_just_heard_the_other();
+    second.hls.0.state.standing.lock().has_live_subtitles = lag != 0;
+    first.send(50..110);
+    second.send(50..110);
+    [first, second]
+}
+
+#[test]
+fn no_address_of_subtitles_has_two_contents_and_the_video_keeps_its_own() {
+    let [first, second] = parted_with_subtitles(270);
+    let [ours, theirs] = [&first, &second].map(|it| segments(&it.playlist_of(SUBTITLES)));
+    for (origin, listed, other) in [(&first, &ours, &second), (&second, &theirs, &first)] {
+        let is_shared = listed.values().map(|(.., address)| {
+            let (own, others) = (origin.segment(address).unwrap(), other.segment(address));
+            assert!(String::from_utf8_lossy(&own).contains("But !"));
+            assert!(others.as_ref().is_none_or(|it| *it == own), "{address} has two contents");
+            others.is_some()
+        });
+        assert_eq!(Vec::from_iter(is_shared), [true, true, true, false, false]);
+    }
+    let tag = first.get("m0-2.m3u8", None).1;
+    assert_eq!(second.get("m0-2.m3u8", tag.as_deref()).0, 200);
+    assert_eq!((first.listed().len(), first.listed()), (5, second.listed_plainly()));
+    assert!(first.listed().values().all(|it| second.segment(&it.2) == first.segment(&it.2)));
+}
+
+#[test]
+fn no_cache_is_given_other_subtitles_under_a_number_that_it_has_had() {
+    for is_our_nginx in [true, false] {
+        let [mut first, mut second] = parted_with_subtitles(270);
+        // The newest segments are alike again, and only earlier ones differ.
+        second.cue_lag = Some(0);
+        [&mut first, &mut second].into_iter().for_each(|it| it.send(110..150));
+        let (had, tag) = (first.listed_plainly_in(SUBTITLES), first.get(SUBTITLES, None).1);
+        if is_our_nginx {
+            assert_eq!(second.get(SUBTITLES, tag.as_deref()).0, 404);
+        } else {
+            assert!(!gives_a_number_again(&had, &second.listed_plainly_in(SUBTITLES)));
+        }
+        second.send(150..170);
+        assert!(segments(&second.playlist_of(SUBTITLES)).keys().min() > had.keys().max());
+    }
+}
+
+#[test]
+fn subtitles_that_both_origins_time_alike_go_on_through_a_parting() {
+    let [first, second] = parted_with_subtitles(0);
+    let (had, tag) = (first.listed_plainly_in(SUBTITLES), first.get(SUBTITLES, None).1);
+    assert_eq!(second.get(SUBTITLES, tag.as_deref()).0, 200);
+    assert_eq!((had.len(), &had), (5, &second.listed_plainly_in(SUBTITLES)));
+    assert!(had.values().all(|it| second.segment(&it.2).unwrap() == first.segment(&it.2).unwrap()));
+}
+
 #[test]
 fn an_origin_that_has_lost_lists_the_winners_playlist_once_it_has_its_generations() {
     let [mut first, second] = parted_with_unlike_video();
@@ -476,7 +590,7 @@ fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_whi
     );
     let mut standing = second.hls.0.state.standing.lock();
     let mut is_overdue = |tag| {
-        standing.note_conflict(clock::now() + TimeDelta::secs(12), Tag::parse(tag, 0).unwrap())
+        standing.note_conflict(clock::now() + TimeDelta::secs(12), Tag::parse(tag, MUXED).unwrap())
     };
     assert!(is_overdue(&theirs));
     assert!(!is_overdue("1~1"), "a later end has its own while");

@@ -1,6 +1,7 @@
 //! The pieces of which segments are made, and how one is signed. See journal 4600.
 
 use std::collections::HashMap;
+use std::num::Wrapping;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -43,6 +44,10 @@ pub(super) struct Piece {
     pub seqs: Range<u32>,
     /// Of what its generations have but for subtitles.
     pub digest: u64,
+    /// See [`HlsCut::cues`].
+    pub cues: Wrapping<u32>,
+    /// See [`HlsCut::earlier_cues`].
+    pub earlier_cues: Wrapping<u32>,
     /// Since 1970.
     pub date: Duration,
     pub duration: Duration,
@@ -103,6 +108,11 @@ impl Piece {
         self.signed.map_or(self.digest, |it| it.link)
     }
 
+    /// Stands for its subtitles and all before them, which two origins may have timed differently.
+    pub fn all_cues(&self) -> Wrapping<u32> {
+        self.earlier_cues + self.cues
+    }
+
     /// The first of those that it is made from, and how many.
     pub fn generations(&self) -> (GenerationId, u32) {
         (GenerationId { epoch: self.epoch, seq: self.keyframe }, self.seqs.end - self.keyframe)
@@ -146,6 +156,8 @@ impl Piece {
             bytes: self.bytes as u32,
             frames: self.frames as u16,
             tracks: self.tracks,
+            cues: self.cues.0,
+            earlier_cues: self.earlier_cues.0,
         }
     }
 
@@ -156,6 +168,8 @@ impl Piece {
             keyframe: cut.first.checked_sub(cut.lead_in.into())?,
             seqs: cut.first..cut.first.checked_add(cut.count.into()).filter(|_| cut.count > 0)?,
             digest: cut.digest,
+            cues: Wrapping(cut.cues),
+            earlier_cues: Wrapping(cut.earlier_cues),
             date: Duration::from_micros(cut.date.as_micros() as u64),
             duration: Duration::from_micros(cut.duration.as_micros() as u64),
             bytes: cut.bytes as usize,

@@ -74,8 +74,10 @@ pub(super) fn write(timeline: &Timeline, secret: &Secret, form: Form) -> Option<
         if before.is_none() || follows_break || may_be_new {
             text += &date_tag(piece.date);
         }
-        let (track, (name, term)) =
-            (Track { rendition: piece.epoch.rendition, ..track }, secret.segment_name(&pieces));
+        let (track, (name, term)) = (
+            Track { rendition: piece.epoch.rendition, ..track },
+            secret.segment_name(track, &pieces),
+        );
         let numbers = Secret::folder_numbers(term, track, name);
         if folder_numbers.replace(numbers) != Some(numbers) {
             folder = secret.segment_folder(numbers);

@@ -167,7 +167,7 @@ impl Playlists {
                 let rendition = usize::from(track.rendition);
                 let opening = edition::opening(edition, edition_of(rendition), &live[rendition]);
                 let file = File::Playlist { track, target, is_replay: false, edition: 0 };
-                (opening, live[rendition].tag(rendition), Wish { file, ..wish })
+                (opening, live[rendition].tag(track), Wish { file, ..wish })
             }
             _ => (Opening::Past, None, wish),
         };
@@ -251,8 +251,8 @@ fn check_numbers(
     if wish.is_shared && !is_ended && standing.may_be_parted() {
         return Err(Wait::Never(Refusal::NOT_FOUND));
     }
-    if !wish.is_shared && matches!(wish.file, File::Playlist { .. }) {
-        standing.guard_numbers(&listing.index, listing.highest_number);
+    if let (false, File::Playlist { track, .. }) = (wish.is_shared, wish.file) {
+        standing.guard_numbers(&listing.index, listing.highest_number, track);
     }
     if let Some(had) = wish.had.filter(|&it| timeline.lacks(it)) {
         if timeline.contradicts(had) && !is_ended {
@@ -266,7 +266,7 @@ fn check_numbers(
     let own = if matches!(wish.file, File::Master { .. }) {
         newest
     } else {
-        timeline.tag(rendition).map_or(0, |it| it.number)
+        timeline.pieces.back().map_or(0, |it| it.number())
     };
     match (
         standing.jump().filter(|it| own < it.number && !is_ended),

@@ -1,6 +1,7 @@
 //! Makes each segment from the log, when it is first asked for.
 
 use std::collections::VecDeque;
+use std::num::Wrapping;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,10 +41,20 @@ pub(super) struct Recipe {
 /// What shows generations to be those that an address stands for, whichever term has won since it was given.
 #[derive(Clone, PartialEq, Eq)]
 enum Proof {
-    /// Each piece's count of generations, and its digest.
-    Digests(Vec<(usize, u64)>),
+    /// What was signed of each piece.
+    Digests(Vec<Digest>),
     /// That of the last generation.
     Term(Epoch),
+}
+
+/// Some fields of a [`Piece`].
+#[derive(Clone, PartialEq, Eq)]
+struct Digest {
+    keyframe: u32,
+    seqs: Range<u32>,
+    video: u64,
+    /// `None` unless the segment is of subtitles.
+    cues: Option<Wrapping<u32>>,
 }
 
 /// What a segment has of its generations.
@@ -100,15 +111,21 @@ impl Recipe {
         };
         is_in_folder(None).then_some(())?;
         let mut segments = listing.pieces.segments(track.rendition, (number, name.count.into()));
-        let pieces = segments.find(|it| state.secret.segment_name(it) == (name, None))?;
+        let pieces = segments.find(|it| state.secret.segment_name(track, it) == (name, None))?;
         let (first, last) = (pieces.first()?, pieces.last()?);
+        let digests = pieces.iter().map(|piece| Digest {
+            keyframe: piece.keyframe,
+            seqs: piece.seqs.clone(),
+            video: piece.digest,
+            cues: track.is_subtitles().then_some(piece.cues),
+        });
         Some(Self {
             epoch: first.epoch,
             keyframe: first.keyframe,
             seqs: first.seqs.start..last.seqs.end,
             is_cut_short: last.is_cut_short,
             tracks,
-            proof: Proof::Digests(pieces.iter().map(|it| (it.seqs.len(), it.digest)).collect()),
+            proof: Proof::Digests(digests.collect()),
             is_recent: is_recent(last)
                 || (state.window() < 2 * KEPT && live.place_of(number).is_some()),
         })
@@ -160,7 +177,7 @@ impl Recipe {
         let (lead_in, body) = generations.split_at((self.seqs.start - self.keyframe) as usize);
         let joined =
             |some: &[Generation]| Vec::from_iter(some.iter().map(Generation::bytes)).concat();
-        self.proof.holds_for(lead_in, body).then_some(())?;
+        self.proof.holds_for(&generations).then_some(())?;
         let mut source = Source { lead_in: joined(lead_in), body: joined(body) };
         if self.is_cut_short {
             source.drop_unfinished();
@@ -177,20 +194,29 @@ impl Recipe {
 }
 
 impl Proof {
-    fn holds_for(&self, lead_in: &[Generation], body: &[Generation]) -> bool {
+    fn holds_for(&self, generations: &[Generation]) -> bool {
         let pieces = match self {
-            Self::Term(term) => return body.last().is_some_and(|it| it.manifest().term() == *term),
+            Self::Term(term) => {
+                return generations.last().is_some_and(|it| it.manifest().term() == *term);
+            }
             Self::Digests(pieces) => pieces,
         };
-        let (mut probe, mut rest) = (Probe::default(), body.iter());
-        lead_in.iter().for_each(|it| _ = probe.push(it.bytes(), it.manifest().keyframe));
-        pieces.iter().all(|&(count, signed)| {
-            let mut hasher = blake3::Hasher::new();
-            for generation in rest.by_ref().take(count) {
-                probe.push(generation.bytes(), generation.manifest().keyframe);
-                hasher.update(&probe.take_content());
+        let mut probe = Probe::default();
+        let probed = Vec::from_iter(generations.iter().map(|it| {
+            let cues = probe.push(it.bytes(), it.manifest().keyframe).cues;
+            (it.id().seq, probe.take_content(), cues)
+        }));
+        pieces.iter().all(|piece| {
+            let (mut video, mut all_cues) = (blake3::Hasher::new(), Wrapping(0));
+            for (seq, content, cues) in &probed {
+                if piece.seqs.contains(seq) {
+                    video.update(content);
+                }
+                if (piece.keyframe..piece.seqs.end).contains(seq) {
+                    all_cues += cues;
+                }
             }
-            digest(&hasher) == signed
+            digest(&video) == piece.video && piece.cues.is_none_or(|it| it == all_cues)
         })
     }
 }

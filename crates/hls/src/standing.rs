@@ -5,6 +5,7 @@ use std::ops::Range;
 use swarmcast_proto::{Epoch, Instant, TimeDelta};
 
 use super::index::{Index, MOST_LEAD, Tag};
+use super::names::Track;
 use super::numbering::Jump;
 use crate::clock;
 
@@ -28,6 +29,17 @@ pub(super) struct Partner {
     pub has_more: bool,
 }
 
+/// How an origin's first generation stands to those in its log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Start {
+    /// Nothing has been listed.
+    First,
+    /// It goes on from the other origin's very generations.
+    Term,
+    /// It begins another epoch.
+    Apart,
+}
+
 #[derive(Default)]
 pub(super) struct Standing {
     /// An origin is running.
@@ -42,8 +54,12 @@ pub(super) struct Standing {
     is_writing: bool,
     /// Its next term goes on with video that it has encoded itself.
     pub has_other_video: bool,
+    /// It times subtitles by their arrival, so the other origin's may differ.
+    pub has_live_subtitles: bool,
     /// The other origin may be giving the same numbers to other seconds. It has been unheard until this time.
     unproven: Option<Instant>,
+    /// That doubt is only about subtitles.
+    is_video_proven: bool,
     /// The last that it has decided on. The log may not have it yet.
     jump: Option<Jump>,
     /// The stream is encrypted, or in a codec that we cannot put in MPEG-TS.
@@ -102,10 +118,11 @@ impl Standing {
         (self.broadcaster, self.is_heard) = (broadcaster, partner.is_heard);
     }
 
-    /// This origin has begun to sign. It `goes_on` from the other's very generations, or has had none.
-    pub fn begin_writing(&mut self, now: Instant, goes_on: bool) {
+    /// This origin has begun to sign.
+    pub fn begin_writing(&mut self, now: Instant, start: Start) {
         // With the same feed, both origins make the same cuts and give them the same numbers.
-        let is_proven = goes_on && !std::mem::take(&mut self.has_other_video);
+        self.is_video_proven = start != Start::Apart && !std::mem::take(&mut self.has_other_video);
+        let is_proven = self.is_video_proven && !(start == Start::Term && self.has_live_subtitles);
         let is_alone = self.heard.is_none();
         (self.is_writing, self.unproven) = (true, (!is_proven && !is_alone).then_some(now));
     }
@@ -121,11 +138,12 @@ impl Standing {
         *self.jump.insert(Jump::beyond(index, clock::wall(), had))
     }
 
-    /// A player is asking that cannot say which numbers it has had, and may have come from the other origin.
+    /// A player of this `track` is asking that cannot say which numbers it has had, and may have come from the other origin.
     /// The log has numbers up to the `highest`, which may be of a branch that has lost.
-    pub fn guard_numbers(&mut self, index: &Index, highest: u64) {
+    pub fn guard_numbers(&mut self, index: &Index, highest: u64, track: Track) {
+        let may_differ = self.unproven.is_some() && (track.is_subtitles() || !self.is_video_proven);
         let reached = index.newest_number().max(self.jump.map_or(0, |it| it.number));
-        if self.is_writing && (self.unproven.is_some() || highest > reached + MOST_LEAD) {
+        if self.is_writing && (may_differ || highest > reached + MOST_LEAD) {
             self.jump_beyond(index, highest);
         }
     }
@@ -168,8 +186,10 @@ impl Standing {
 
     /// A cache has `had` what our playlist lacks. Returns whether that has lasted too long to wait for.
     pub fn note_conflict(&mut self, now: Instant, had: Tag) -> bool {
+        // A rendition's playlists take turns to say so, each with its own tag.
         self.conflict.take_if(|it| {
-            it.had != had && (it.had.rendition == had.rendition || now - it.told.end > STALE)
+            (it.had.rendition(), it.had.number) != (had.rendition(), had.number)
+                && (it.had.rendition() == had.rendition() || now - it.told.end > STALE)
         });
         let Conflict { told, .. } = self.conflict.get_or_insert(Conflict { had, told: now..now });
         told.end = now;
@@ -186,6 +206,7 @@ impl Standing {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tests::MUXED;
 
     const HEARD: Partner =
         Partner { is_heard: true, has_input: true, is_lost_to_trackers: false, has_more: false };
@@ -250,9 +271,9 @@ mod tests {
     fn numbers_need_no_jump_once_the_other_origin_has_stood_by_for_a_while() {
         for (partner, jumps) in [(HEARD, false), (CUT_OFF, true)] {
             let mut standing = in_step(HEARD);
-            standing.begin_writing(at(0), false);
+            standing.begin_writing(at(0), Start::Apart);
             (1..20).for_each(|it| standing.note_partner(at(it), None, partner));
-            standing.guard_numbers(&Index::default(), 0);
+            standing.guard_numbers(&Index::default(), 0, MUXED);
             assert_eq!(standing.jump().is_some(), jumps);
         }
     }
@@ -260,7 +281,7 @@ mod tests {
     #[test]
     fn an_origin_that_gives_way_unheard_no_longer_serves_its_log_as_live() {
         let mut standing = Standing::default();
-        standing.begin_writing(at(0), true);
+        standing.begin_writing(at(0), Start::Term);
         standing.note_partner(at(0), None, HEARD);
         pass(&mut standing, 1..3, CUT_OFF);
         assert!(!standing.is_current(at(2)) && standing.lessor(at(2)).is_some());

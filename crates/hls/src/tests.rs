@@ -19,6 +19,8 @@ use super::{live, master, story};
 
 const STEP: Duration = Duration::from_millis(100);
 const START: Duration = Duration::from_secs(1_800_000_000);
+pub(super) const MUXED: Track =
+    Track { rendition: 0, content: Content::Muxed, silence: swarmcast_media::hls::Silence::Aac };
 
 /// A writer, and the cuts that it has signed.
 #[derive(Default)]

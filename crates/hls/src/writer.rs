@@ -13,6 +13,7 @@ use super::index::{MOST_LEAD, Timeline};
 use super::live::{self, Tail};
 use super::numbering::Numbering;
 use super::pieces::{MOST_GENERATIONS, Piece, Pieces};
+use super::standing::Start;
 use super::state::State;
 use crate::clock;
 use crate::log::Archive;
@@ -145,7 +146,12 @@ impl Writer {
                 && (is_term || standing.has_all_numbers(clock::now(), newest.number()))
         };
         let must_jump = newest.as_ref().is_some_and(|it| !has_all(it));
-        standing.begin_writing(clock::now(), is_term || newest.is_none());
+        let start = match newest {
+            _ if is_term => Start::Term,
+            None => Start::First,
+            Some(_) => Start::Apart,
+        };
+        standing.begin_writing(clock::now(), start);
         if must_jump {
             self.numbering.jump_to(standing.jump_beyond(self.numbering.index(), 0));
         }
@@ -193,7 +199,7 @@ impl Writer {
     fn number(&mut self, piece: Piece) {
         let mut standing = self.state.standing.lock();
         if let Some(had) = standing.take_conflict(clock::now()) {
-            let own = self.numbering.timeline(had.rendition);
+            let own = self.numbering.timeline(had.rendition());
             let is_far_ahead =
                 own.pieces.back().is_none_or(|it| had.number > it.number() + MOST_LEAD);
             if is_far_ahead {

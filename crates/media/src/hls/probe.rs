@@ -1,5 +1,6 @@
 //! What playlists must say of a rendition: its tracks, and how long its generations last.
 
+use std::num::Wrapping;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,8 @@ pub struct Step {
     pub bytes: usize,
     /// Its pictures.
     pub frames: usize,
+    /// The sum of the checksums of its subtitles' cues, times and all.
+    pub cues: Wrapping<u32>,
 }
 
 /// Follows one run of one rendition.
@@ -125,8 +128,12 @@ impl Probe {
         while let Some(placed) = self.assembler.next_chunk() {
             let (chunk, init, offset) = (&placed.chunk, placed.init, placed.offset);
             self.content.extend(if chunk.keyframe { &init.bytes[..] } else { &[] });
-            for event in chunk.events().filter(|it| it.scheme != TimedEvent::WEBVTT) {
-                self.content.extend(event.to_box(event.time));
+            for event in chunk.events() {
+                if event.scheme != TimedEvent::WEBVTT {
+                    self.content.extend(event.to_box(event.time));
+                } else if !event.data.is_empty() {
+                    step.cues += ts::crc32(&event.to_box(event.time));
+                }
             }
             self.content.extend(&chunk.bytes);
             // While a picture stands still, the sound keeps the time.

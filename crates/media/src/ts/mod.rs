@@ -48,7 +48,7 @@ pub use handover::SoundHandover;
 pub use last_picture::LastPicture;
 pub(crate) use map::{ProgramMap, SoundCodec};
 pub use merge::SoundMerger;
-pub(crate) use mux::{Muxer, untimed_picture};
+pub(crate) use mux::{Muxer, crc32, untimed_picture};
 use packet::Codec;
 pub(crate) use packet::count_video_frames;
 pub(crate) use packet::{AAC_STREAM, H264_STREAM, H265_STREAM, NULL_PID, shift_timestamps};

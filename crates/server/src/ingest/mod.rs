@@ -484,6 +484,11 @@ impl Ingest {
         self.logged_sound.note(generation);
     }
 
+    /// Whether any subtitles are timed by their arrival.
+    pub(crate) fn has_live_subtitles(&self) -> bool {
+        self.subtitles.has_live()
+    }
+
     /// There is another origin, which may have to go on with our subtitles.
     pub(crate) fn expect_partner(&self) {
         self.subtitles.tell_partner();

@@ -117,6 +117,10 @@ impl Subtitles {
         began.filter(|_| behind > SAME_DATE)
     }
 
+    pub fn has_live(&self) -> bool {
+        self.0.lock().tracks.iter().any(|it| it.is_live)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.lock().tracks.is_empty()
     }

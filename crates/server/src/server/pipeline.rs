@@ -265,6 +265,9 @@ impl Pipeline {
     /// Begins to serve HLS, if that was asked for.
     pub(super) fn start_hls(&mut self, driver: &mut Driver<Origin, WebRtc>) {
         self.hls = self.objects.hls.clone().map(|hls| HlsPackager::start(hls, driver));
+        if self.ingest.as_ref().is_some_and(Ingest::has_live_subtitles) {
+            self.hls.iter().for_each(HlsPackager::note_live_subtitles);
+        }
     }
 
     /// See [`HlsPackager::is_awaited`].

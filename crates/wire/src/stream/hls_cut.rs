@@ -45,6 +45,10 @@ wire_struct! {
         pub frames: u16,
         /// It differs whenever the rendition's tracks do.
         pub tracks: u32,
+        /// The sum of the checksums of the subtitles' cues, from the last keyframe before it to its end.
+        pub cues: u32,
+        /// The sum of `cues` over all that `previous` leads back to.
+        pub earlier_cues: u32,
     }
 }
 
