@@ -10,13 +10,16 @@ import signal
 import time
 from pathlib import Path
 
-from _hls import BINARY, Player, clip, failed, path, served, sh, verdict
+from _hls import BINARY, Player, clip, failed, get, path, served, sh, verdict
 
 clip(60)
 site, derby = served("site", "--hls", pair=False)
 encoders = [site.publish(it) for it in (derby, site.stream("add cup"))]
 log = Path(path("site-nginx"), "swarmcast.log")
 time.sleep(8)
+# What came before the first match may be another server's.
+log.write_bytes(b"")
+get(f"{site.edge}/none")
 
 
 def watch(name):

@@ -92,12 +92,16 @@ impl Args {
             return Ok(None);
         }
         let the_rest = is_whole_server.then_some(matches.len());
+        // The same edge may have served another server before this one, or since.
+        let whole = matches.iter().map(|it| it.summary).fold(Summary::default(), Summary::plus);
+        let whole = Match { summary: whole, path: None };
         matches.extend(the_rest.map(|_| Match::default()));
         let (mut used, mut logged) = (vec![Usage::default(); matches.len()], Logged::default());
         let chosen = self.since.unwrap_or(0)..self.until.unwrap_or(u64::MAX);
         logged.damaged_lines =
             edge_log::read(&[self.files.clone(), more_files].concat(), |request| {
-                let owner = matches.iter().position(|it| it.has(&request, self)).or(the_rest);
+                let owner = matches.iter().position(|it| it.has(&request, self));
+                let owner = owner.or(the_rest.filter(|_| whole.has(&request, self)));
                 let (at, usage) = (request.unix_s, Usage { bytes: request.bytes, requests: 1 });
                 match owner.filter(|_| chosen.contains(&at)) {
                     Some(nth) => {
@@ -168,6 +172,14 @@ mod tests {
         assert_eq!(billed(vec![ran(Some("cup-aaaaaaaa"), 0)], false, None), [35, 28]);
         let namesakes = vec![ran(Some("cup-aaaaaaaa"), 0), ran(Some("cup-cccccccc"), 900)];
         assert_eq!(billed(namesakes, true, None), [35, 16, 12, 0]);
+    }
+
+    #[test]
+    fn a_servers_bill_leaves_out_what_its_edge_served_before_and_after_it() {
+        let derby = |from_s| vec![ran(Some("derby-dddddddd"), from_s)];
+        assert_eq!(billed(derby(900), true, None), [0, 48, 15]);
+        assert_eq!(billed(derby(0), true, None), [0, 15, 48]);
+        assert_eq!(billed(derby(900), true, Some(NOON + 60)), [0, 60, 3]);
     }
 
     #[test]
