@@ -12,7 +12,7 @@ use swarmcast_media::Format;
 use super::destination::Destination;
 use super::folder::{Folder, Role};
 use super::folder_reader::Choice;
-use super::gaps::describe_breaks;
+use super::gaps::{describe_breaks, describe_repeats};
 use super::hls_input::{self, HAS_OTHERS};
 use super::index::Group;
 use super::plan::Plan;
@@ -117,14 +117,11 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
                 false => Plan::joined(&mut folders, choice)?,
                 true => Plan::apart(&folders, choice, &mut Logs::default())?,
             };
-            job.write_plan(&plan, &folders)?;
+            job.write_plan(&plan, &folders, !spares.is_empty())?;
             plan
         }
     };
-    let mut joints = plan.files.iter().flat_map(|it| it.windows(2));
-    if !spares.is_empty() && joints.any(|it| it[0].lead_of(&it[1]).is_none()) {
-        say(UNLIKE_DELAYS);
-    }
+    describe_repeats(&plan.files, !spares.is_empty()).into_iter().for_each(say);
     let fills = spares.into_iter().map(|it| Ok((it.beside_holes(&plan, choice)?, it)));
     job.finish(fills.collect::<Result<_>>()?)
 }
@@ -135,8 +132,6 @@ fn say(note: &str) {
 }
 
 const SHORT: &str = "the export is written, but lacks some of what was saved; keep the data folder";
-const UNLIKE_DELAYS: &str = "Where another encoder took over, a moment may come twice if its delay \
-    was not the same, or a few seconds if it sent a backlog.";
 const ONE_STREAM: &str = "some of the video needs a file of its own; name a file with --output";
 
 /// What a file has, and anything more to say of it.
@@ -186,7 +181,7 @@ impl Job<'_> {
         self.writer.end_file()
     }
 
-    fn write_plan(&mut self, plan: &Plan, folders: &[Folder]) -> Result<()> {
+    fn write_plan(&mut self, plan: &Plan, folders: &[Folder], had_reserves: bool) -> Result<()> {
         plan.notes.iter().for_each(|it| self.note(it));
         if plan.files.is_empty() {
             return Ok(());
@@ -206,7 +201,7 @@ impl Job<'_> {
                     path.display()
                 ),
             };
-            let breaks = Vec::from_iter(describe_breaks(groups));
+            let breaks = Vec::from_iter(describe_breaks(groups, had_reserves));
             match self.writer.destination.files() {
                 _ if nth == 0 => breaks.iter().for_each(|it| say(it)),
                 Some(count) => {

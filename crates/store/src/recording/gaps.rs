@@ -61,17 +61,25 @@ pub fn holes(groups: &[Group]) -> Vec<Range<Instant>> {
     holes.collect()
 }
 
-/// A sentence for each place at which the video does not simply go on.
-pub fn describe_breaks(groups: &[Group]) -> impl Iterator<Item = String> {
+/// A sentence for each place at which the video does not simply go on. An origin that `had_reserves`
+/// is known to have had several encoders, whose timestamps may agree by chance.
+pub fn describe_breaks(groups: &[Group], had_reserves: bool) -> impl Iterator<Item = String> {
     let (spans, starts) = (prompt_spans(groups), starts(groups));
     let breaks = groups.windows(2).enumerate().filter(|(_, it)| !it[0].runs_into(&it[1]));
     breaks.map(move |(nth, pair)| {
         let by_dates = spans[nth + 1].start - spans[nth].end;
         let by_timestamps = pair[0].step_to(&pair[1]).map(|it| it - (spans[nth].end - spans[nth].start));
+        let is_one_feed = pair[0].is_of_feed(&pair[1]);
         let exact = by_timestamps.filter(|&it| (by_dates - JITTER..by_dates + JITTER).contains(&it));
+        let exact = exact.filter(|_| is_one_feed || !had_reserves);
         let (missing, at) = (exact.unwrap_or(by_dates).as_secs_f64(), starts[nth + 1].as_secs_f64());
         let about = if exact.is_some() { "" } else { "about " };
         match missing >= 0.05 && pair.iter().all(Group::is_saved) {
+            // Dates count another encoder's longer delay as lost video.
+            true if !is_one_feed && exact.is_none() => format!(
+                "Before {at:.0} s, if the encoder stayed the same, about {missing:.1} s was not recorded. \
+                 If another took over, nothing shows how much, if any."
+            ),
             true => format!("Before {at:.0} s, {about}{missing:.1} s was not recorded."),
             false => format!(
                 "At {at:.0} s there is a break in the recording. Nothing shows how much, if any, was not recorded."
@@ -80,10 +88,20 @@ pub fn describe_breaks(groups: &[Group]) -> impl Iterator<Item = String> {
     })
 }
 
+/// What to say of these `files` if an origin that `had_reserves` may have changed its encoder in one.
+pub fn describe_repeats(files: &[Vec<Group>], had_reserves: bool) -> Option<&'static str> {
+    let mut joints = files.iter().flat_map(|it| it.windows(2));
+    (had_reserves && joints.any(|it| it[0].lead_of(&it[1]).is_none())).then_some(
+        "Where another encoder took over, a moment may come twice if its delay was not the same, \
+         or a few seconds if it sent a backlog.",
+    )
+}
+
 #[cfg(test)]
 mod tests {
     use super::super::holes::open_holes;
     use super::super::join::tests::{take, with_encoders_timestamps};
+    use super::super::slice::Take;
     use super::*;
 
     #[test]
@@ -91,9 +109,25 @@ mod tests {
         let mut groups = [take(0, 0..6, 0, |it| it), take(0, 8..30, 0, |it| it)].concat();
         let resumed = groups[16].start;
         groups[6..16].iter_mut().for_each(|it| (it.start, it.end) = (resumed, resumed));
-        assert!(describe_breaks(&groups).eq(["Before 11 s, about 5.0 s was not recorded."]));
+        assert!(describe_breaks(&groups, false).eq(["Before 11 s, about 5.0 s was not recorded."]));
         let groups = with_encoders_timestamps(groups);
-        assert!(describe_breaks(&groups).eq(["Before 11 s, 5.0 s was not recorded."]));
+        assert!(describe_breaks(&groups, false).eq(["Before 11 s, 5.0 s was not recorded."]));
+    }
+
+    #[test]
+    fn another_encoders_delay_is_not_called_lost_video() {
+        // The backup goes on with the very next picture, 1.7 s later than the main encoder would have.
+        let mut backup = take(0, 6..30, 700, |it| it + 100);
+        let own = Take::Saved { session: 1 << 32, gaps: 0, is_carried: false };
+        backup.iter_mut().for_each(|it| it.id.take = own);
+        let groups = [take(0, 0..6, 0, |it| it), backup].concat();
+        for (groups, had_reserves) in
+            [(groups.clone(), false), (with_encoders_timestamps(groups), true)]
+        {
+            let said = String::from_iter(describe_breaks(&groups, had_reserves));
+            assert!(said.contains("if the encoder stayed the same, about 1.7 s"), "{said}");
+            assert!(said.ends_with("nothing shows how much, if any."), "{said}");
+        }
     }
 
     #[test]
@@ -102,7 +136,7 @@ mod tests {
         let mut groups = with_encoders_timestamps(groups);
         groups[4].length += TimeDelta::millis(400);
         groups[5].length = TimeDelta::millis(600);
-        assert!(describe_breaks(&groups).eq(["Before 16 s, 5.0 s was not recorded."]));
+        assert!(describe_breaks(&groups, false).eq(["Before 16 s, 5.0 s was not recorded."]));
     }
 
     #[test]
@@ -110,7 +144,7 @@ mod tests {
         let mut groups = [take(0, 0..6, 0, |it| it), take(0, 10..20, 0, |it| it)].concat();
         groups[5].start += TimeDelta::secs(8);
         groups[5].end += TimeDelta::secs(8);
-        assert!(describe_breaks(&groups).eq(["Before 11 s, about 9.0 s was not recorded."]));
+        assert!(describe_breaks(&groups, false).eq(["Before 11 s, about 9.0 s was not recorded."]));
     }
 
     #[test]
@@ -125,7 +159,7 @@ mod tests {
                     if is_backlog { (resumed, resumed) } else { (it.start + wait, it.end + wait) };
             }
             open_holes(&mut groups);
-            Vec::from_iter(describe_breaks(&groups))
+            Vec::from_iter(describe_breaks(&groups, false))
         };
         assert_eq!(breaks(true), ["Before 15 s, about 17.0 s was not recorded."]);
         assert_eq!(breaks(false)[0], "Before 10 s, about 12.0 s was not recorded.");

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use crate::log::Logs;
+use crate::log::input::Session;
 use anyhow::Result;
 use swarmcast_media::ts::Restamper;
 use swarmcast_media::{
@@ -222,6 +223,15 @@ impl Group {
     /// Whether both are of one connection, pipe or run, and so dated by one clock.
     pub fn is_of_session(&self, other: &Self) -> bool {
         self.id.take.is_of_same_source(other.id.take)
+    }
+
+    /// Whether both are known to be from one encoder.
+    pub fn is_of_feed(&self, other: &Self) -> bool {
+        let feeds = [self, other].map(|it| match it.id.take {
+            Take::Saved { session, .. } => Some(Session::feed_of(session)),
+            Take::Sent(_) => None,
+        });
+        self.lead_of(other).is_some() || (feeds[0].is_some() && feeds[0] == feeds[1])
     }
 
     /// Whether the `next` in its folder is of the same stream, with no other run's group between them.

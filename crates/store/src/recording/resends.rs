@@ -52,7 +52,7 @@ pub fn without_resends(mut groups: Vec<Group>) -> Vec<Group> {
 mod tests {
     use crate::log::Logs;
 
-    use super::super::gaps::describe_breaks;
+    use super::super::gaps::{describe_breaks, describe_repeats};
     use super::super::join::join;
     use super::super::join::tests::{take, with_encoders_timestamps};
     use super::super::story::keep_storyline;
@@ -83,6 +83,29 @@ mod tests {
     }
 
     #[test]
+    fn a_group_that_was_sent_again_is_known_after_its_timestamps_have_wrapped() {
+        let mut groups = with_encoders_timestamps(
+            [take(0, 0..7, 0, |it| it), take(0, 5..20, 0, |it| it)].concat(),
+        );
+        // Only the first session has seen them wrap.
+        for group in &mut groups[..7] {
+            group.due = group.due.map(|it| MediaTime::from_ticks(it.ticks() + (1 << 33)));
+        }
+        assert!(without_resends(groups).iter().map(|it| it.id.nth).eq(0..20));
+    }
+
+    #[test]
+    fn a_backlog_from_another_encoder_is_kept_and_said_to_repeat() {
+        let (main, mut backup) = (take(0, 0..7, 0, |it| it), take(0, 5..20, 0, |it| it + 100));
+        let own = Take::Saved { session: 1 << 32, gaps: 0, is_carried: false };
+        backup.iter_mut().for_each(|it| it.id.take = own);
+        let groups = without_resends(with_encoders_timestamps([main.clone(), backup].concat()));
+        assert!(groups.iter().map(|it| it.id.nth).eq((0..7).chain(5..20)));
+        assert!(describe_repeats(&[groups], true).is_some_and(|it| it.contains("backlog")));
+        assert_eq!(describe_repeats(&[main], true), None);
+    }
+
+    #[test]
     fn a_feed_that_was_sent_again_has_no_break_even_if_that_broke_off_too() {
         for sessions in [&[0..7, 5..20][..], &[0..7, 5..7, 5..20]] {
             let mut takes =
@@ -94,7 +117,7 @@ mod tests {
             let mut lists = [without_resends(with_encoders_timestamps(takes.concat()))];
             keep_storyline(&mut lists, Logs::default());
             assert!(lists[0].iter().map(|it| it.id.nth).eq(0..20));
-            assert_eq!(Vec::from_iter(describe_breaks(&lists[0])), [""; 0]);
+            assert_eq!(Vec::from_iter(describe_breaks(&lists[0], false)), [""; 0]);
         }
     }
 }
