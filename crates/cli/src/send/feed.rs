@@ -162,3 +162,35 @@ impl Feed {
         Some(Resend { ticks: start.time.ticks(), age: age(made), sent_age: sent.map(age) })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_media::ts::samples::{H264, VIDEO_PID, clock_reading, pes, tables};
+
+    use super::*;
+
+    /// Ten `pictures` a second, with a keyframe every two. Returns the offset of the first.
+    fn send(feed: &mut Feed, pictures: impl Iterator<Item = u64>) -> u64 {
+        let offset = feed.len;
+        for nth in pictures {
+            let (is_keyframe, ticks) = (nth % 20 == 0, 9_000 * nth);
+            let unit = [0, 0, 1, if is_keyframe { 0x65 } else { 0x41 }, 0x80];
+            let picture = pes(VIDEO_PID, is_keyframe, Some((ticks, ticks)), &unit);
+            let bytes = [tables(&[(H264, VIDEO_PID)]), clock_reading(ticks), picture].concat();
+            feed.push(Instant::ZERO + TimeDelta::millis(100 * nth as i64), bytes).unwrap();
+        }
+        offset
+    }
+
+    #[test]
+    fn an_origin_can_begin_at_the_first_keyframe_after_a_long_time_with_none() {
+        for is_paused in [true, false] {
+            let mut feed = Feed::default();
+            send(&mut feed, 0..100);
+            send(&mut feed, (100..500).filter(|it| !is_paused && it % 20 != 0));
+            let resumed = send(&mut feed, 500..600);
+            let start = feed.start_for(resumed).expect("it has a start");
+            assert!(start.entry.offset <= resumed && feed.read_at(start.entry.offset).is_some());
+        }
+    }
+}
