@@ -22,3 +22,5 @@ A segment of subtitles is named by its video and its cues. Their playlist's `ETa
 - A player of live subtitles asks an origin that has taken over, without our nginx. It cannot say what it has had, as with a ladder.
 
 A jump costs a segment or two, where the two contents mostly differed by milliseconds. We chose a wait over a wrong answer.
+
+**Other addresses.** Live objects, rewind objects and rebuilt segments have their term in their path, and low-latency HLS has a folder for each run. One more was at fault. Where an encoder labels no sound, a language's segment took the sound at the place that the origin remembered for it, and two origins may remember other orders. That place is now in the track's name, so a segment follows from its address and its generations alone.

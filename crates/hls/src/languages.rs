@@ -8,6 +8,8 @@ use super::names::{Content, FIRST_LABEL, Label};
 
 const MOST_SOUNDS: u8 = 8;
 const MOST_SUBTITLES: u8 = 16;
+/// A sound's label is so much higher for each sound before it. That place serves where an encoder labels none.
+const PLACE: Label = 1 << 18;
 
 /// The tracks that a rendition has offered apart from its picture.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -51,22 +53,32 @@ impl Languages {
     /// Whether there may be a playlist of this `content`.
     pub fn has(&self, content: Content) -> bool {
         match content {
-            Content::Sound(label @ FIRST_LABEL..) => self.sounds.place_of(label).is_some(),
+            Content::Sound(label @ FIRST_LABEL..) => {
+                let place = (label - FIRST_LABEL) / PLACE;
+                place < MOST_SOUNDS.into() && self.sounds.place_of(label - place * PLACE).is_some()
+            }
             Content::Subtitles(label @ FIRST_LABEL..) => self.subtitles.place_of(label).is_some(),
             _ => true,
         }
     }
 
-    /// What a segment of the sound with this `label` is to have.
-    pub fn selection(&self, label: Label) -> Selection {
-        let label = self.sounds.resolve(label);
-        let Some(bits) = label.checked_sub(FIRST_LABEL) else {
-            return Selection::Sound(label as usize);
-        };
-        let code = [13, 8, 3].map(|shift| (bits >> shift) as u8 & 0x1f | 0x60);
-        let nth = bits as usize & 7;
-        Selection::Language { code, nth, unlabelled: self.sounds.place_of(label).unwrap_or(nth) }
+    /// The sounds that there have been after this `date`. Each label also has its sound's place among all.
+    pub fn sounds_since(&self, date: Duration) -> impl Iterator<Item = (Label, &Sound)> {
+        self.sounds.since(date).map(|(label, sound)| {
+            let place = self.sounds.place_of(label).filter(|&it| it < MOST_SOUNDS.into());
+            (label + place.unwrap_or(0) as Label * PLACE, sound)
+        })
     }
+}
+
+/// What a segment of the sound with this `label` is to have. That follows from the label alone, since two
+/// origins may remember other sounds, and an address has one content.
+pub(super) fn selection(label: Label) -> Selection {
+    let Some(bits) = label.checked_sub(FIRST_LABEL) else {
+        return Selection::Sound(label as usize);
+    };
+    let code = [13, 8, 3].map(|shift| (bits >> shift) as u8 & 0x1f | 0x60);
+    Selection::Language { code, nth: bits as usize & 7, unlabelled: (bits / PLACE) as usize }
 }
 
 /// A kind of track.
@@ -117,11 +129,6 @@ impl<T: Labelled> Numbered<T> {
 
     fn place_of(&self, label: Label) -> Option<usize> {
         self.labels().position(|it| it == label)
-    }
-
-    /// Turns a `label` that is a place into that of the track there.
-    pub fn resolve(&self, label: Label) -> Label {
-        self.labels().nth(label as usize).unwrap_or(label)
     }
 
     /// Those that there have been after this `date`, with their labels.

@@ -444,8 +444,7 @@ impl Hls {
         loop {
             let listing = playlists.listings.current(state, caller.is_after_end).await;
             let listing = &listing.ok_or(PlayerRefusal::Busy)?;
-            let languages = playlists.languages(listing, path.track.rendition.into());
-            match Recipe::find(state, listing, &languages, path) {
+            match Recipe::find(state, listing, path) {
                 Some(recipe) => return Ok(recipe),
                 // The other origin has listed it, and we are about to copy it or to cut it ourselves.
                 None if Instant::now() < deadline && Recipe::is_coming(state, listing, path) => {

@@ -37,7 +37,7 @@ pub(super) fn write(index: &Index, left_out: u8, editions: Editions) -> Option<S
     // Every rendition has all the sound and subtitles, so players take those from the first.
     let (first, leader) = listed[0];
     let (languages, since) = (&leader.heading.languages, leader.end().saturating_sub(index.window));
-    let mut separate = Vec::from_iter(languages.sounds.since(since));
+    let mut separate = Vec::from_iter(languages.sounds_since(since));
     // The default is the one that the encoder now lists first.
     if let [default, _, ..] = &leader.heading.description.sounds[..] {
         separate.sort_by_key(|(_, it)| it.language != default.language);

@@ -17,9 +17,9 @@ const DIGESTS: u64 = 1_000_000_000;
 /// The bit in the name of a rebuilt segment for [`Piece::is_cut_short`].
 pub(super) const CUT_SHORT: u64 = 1 << 15;
 
-/// A number of up to seven digits that follows from a track's language alone.
+/// A number of up to seven digits that follows from a track's language, and a sound's place.
 pub(super) type Label = u32;
-/// A lower one is a track's place among the others.
+/// A lower one is a sound's place in the stream.
 pub(super) const FIRST_LABEL: Label = 16;
 
 /// What a media playlist has of a rendition.

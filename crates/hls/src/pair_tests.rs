@@ -408,7 +408,7 @@ fn no_address_has_two_contents_and_our_nginx_is_given_no_number_again() {
     assert!(second.listed().keys().min() > had.keys().max());
 }
 
-const SUBTITLES: &str = "s0_0-2.m3u8";
+const SUBTITLES: &str = "s0_2447295-2.m3u8";
 
 /// Two origins with one feed, parted since the fifth second. The second times each cue `lag` ticks later.
 fn parted_with_subtitles(lag: i64) -> [Origin; 2] {

@@ -12,7 +12,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::edition::{self, Opening};
 use super::first_looks::Look;
 use super::index::{Index, Tag};
-use super::languages::Languages;
 use super::listing::{Listing, Listings};
 use super::master;
 use super::names::File;
@@ -62,15 +61,6 @@ pub(super) struct Playlists {
 }
 
 impl Playlists {
-    /// All that any playlist may have offered of a `rendition`.
-    pub fn languages(&self, listing: &Listing, rendition: usize) -> Languages {
-        let mut all = listing.index.timelines[rendition].heading.languages.clone();
-        for story in [self.replays.latest(), self.pasts.latest()] {
-            all.recall(&story.index.timelines[rendition].heading.languages, Duration::ZERO);
-        }
-        all
-    }
-
     pub async fn get(&self, state: &State, wish: Wish) -> Result<Playlist, Refusal> {
         let deadline = Instant::now() + wish.patience;
         loop {

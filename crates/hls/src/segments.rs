@@ -13,7 +13,7 @@ use swarmcast_proto::{Epoch, Generation, GenerationId};
 use tokio::sync::OnceCell;
 
 use super::index::{KEPT, MOST_LEAD};
-use super::languages::{Labelled, Languages};
+use super::languages::{Labelled, selection};
 use super::listing::Listing;
 use super::names::{self, Content, Label, Secret, SegmentPath, Track, is_same};
 use super::pieces::{Piece, digest};
@@ -65,12 +65,12 @@ enum Tracks {
 }
 
 impl Tracks {
-    fn of(Track { content, silence, .. }: Track, languages: &Languages) -> Self {
+    fn of(Track { content, silence, .. }: Track) -> Self {
         match content {
             Content::Muxed => Self::Media(Selection::All, silence),
             Content::Picture => Self::Media(Selection::Picture, silence),
-            Content::Sound(label) => Self::Media(languages.selection(label), silence),
-            Content::Subtitles(label) => Self::Subtitles(languages.subtitles.resolve(label)),
+            Content::Sound(label) => Self::Media(selection(label), silence),
+            Content::Subtitles(label) => Self::Subtitles(label),
         }
     }
 }
@@ -80,14 +80,13 @@ impl Recipe {
     pub fn find(
         state: &State,
         listing: &Listing,
-        languages: &Languages,
         SegmentPath { folder, track, name, .. }: SegmentPath<'_>,
     ) -> Option<Self> {
         let is_in_folder = |term| {
             is_same(folder, &state.secret.segment_folder(Secret::folder_numbers(term, track, name)))
         };
         let (tracks, live) =
-            (Tracks::of(track, languages), &listing.index.timelines[usize::from(track.rendition)]);
+            (Tracks::of(track), &listing.index.timelines[usize::from(track.rendition)]);
         let is_recent = |piece: &Piece| piece.end() + KEPT >= live.end();
         let Some(number) = name.number() else {
             let (keyframe, seqs) = names::generations_in(name.first)?;

@@ -10,7 +10,7 @@ use swarmcast_proto::{Epoch, GenerationId};
 use super::cutter::Cutter;
 use super::edition::{self, Opening};
 use super::index::{Heading, Index, Timeline};
-use super::languages::{Labelled, Languages};
+use super::languages::{Labelled, Languages, selection};
 use super::names::{Content, File, Secret, Track};
 use super::numbering::{Jump, Numbering};
 use super::pieces::{Piece, Pieces, TARGETS};
@@ -289,7 +289,7 @@ fn the_master_playlist_has_every_rendition_language_and_caption() {
 #EXT-X-VERSION:3
 #EXT-X-INDEPENDENT-SEGMENTS
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng",AUTOSELECT=YES,LANGUAGE="eng",DEFAULT=YES,CHANNELS="2",URI="a1_44616-2.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="eng",CHANNELS="2",URI="a1_44617-2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="eng",CHANNELS="2",URI="a1_306761-2.m3u8"
 #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="fr",AUTOSELECT=YES,LANGUAGE="fr",URI="s1_2447295-2.m3u8"
 #EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="closed-captions",NAME="CC1",AUTOSELECT=YES,LANGUAGE="und",INSTREAM-ID="CC1"
 #EXT-X-STREAM-INF:BANDWIDTH=2000000,AVERAGE-BANDWIDTH=2000000,FRAME-RATE=50.000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio",SUBTITLES="subtitles",CLOSED-CAPTIONS="closed-captions"
@@ -307,13 +307,15 @@ fn a_tracks_name_gives_its_language_to_an_origin_that_has_lost_its_index() {
         languages.follow(&Description { sounds, subtitles, ..Default::default() }, Duration::ZERO);
         languages
     });
-    let (english, _) = before.sounds.since(Duration::ZERO).next().unwrap();
-    for languages in [&after, &Languages::default()] {
-        let chosen = languages.selection(english);
-        assert!(matches!(chosen, Selection::Language { code, .. } if code == *b"eng"));
+    // The place, which serves for an encoder that labels no sound, is that of the origin that gave the name.
+    for (unlabelled, (label, sound)) in before.sounds_since(Duration::ZERO).enumerate() {
+        let code = sound.language.as_bytes().try_into().unwrap();
+        assert_eq!(selection(label), Selection::Language { code, nth: 0, unlabelled });
+        assert!(after.has(Content::Sound(label)));
     }
     let (english, _) = before.subtitles.since(Duration::ZERO).next().unwrap();
-    assert_eq!(after.subtitles.resolve(english), String::from("eng").label(0));
+    assert_eq!(english, String::from("eng").label(0));
+    assert!(after.has(Content::Subtitles(english)));
     assert!(!after.has(Content::Sound(sound("deu").label(0))));
 }
 
@@ -393,9 +395,9 @@ fn a_replays_master_playlist_describes_all_of_it_and_each_language_keeps_its_num
     }
     let text = log.master(0).unwrap();
     let french = text.lines().filter(|it| it.contains("fra")).map(|it| it.split("URI=").last());
-    assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_53784-6.m3u8\"", "\"s0_5236507-6.m3u8\""]);
+    assert_eq!(Vec::from_iter(french.flatten()), ["\"a0_315928-6.m3u8\"", "\"s0_5236507-6.m3u8\""]);
     let wanted = Selection::Language { code: *b"fra", nth: 0, unlabelled: 1 };
-    assert_eq!(log.headings[0].languages.selection(53_784), wanted);
+    assert_eq!(selection(315_928), wanted);
 }
 
 /// The master playlist of a stream whose sound has had these `codecs` in turn, and its track as it is named there.
