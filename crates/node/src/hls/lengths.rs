@@ -13,11 +13,6 @@ const OVERDUE: Duration = Duration::from_millis(1_050);
 /// The first short segment after a discontinuity. A player restarts its decoder on it, and polls
 /// again just as the next is ready.
 const FIRST_DURATION: Duration = Duration::from_millis(100);
-/// Those that follow it, if players have run dry. They need about a second of video to go on, and get it sooner in
-/// pieces. VLC is the worse for them while it still has video in hand. See journal 5601.
-const REFILL_DURATION: Duration = Duration::from_millis(300);
-/// How many segments a refill has, the first included.
-pub(super) const REFILL_SEGMENTS: u64 = 7;
 /// The advised keyframe interval. Scene cuts may hide it in the first few segments.
 const LEAST_TARGET: Duration = Duration::from_secs(2);
 /// As for the origin's other playlists.
@@ -51,10 +46,9 @@ impl Lengths {
     }
 
     /// A segment of this length ends at the next program tables.
-    pub fn enough(self, follows_break: bool, is_refill: bool) -> Duration {
+    pub fn enough(self, follows_break: bool) -> Duration {
         match self {
             Self::Short if follows_break => FIRST_DURATION,
-            Self::Short if is_refill => REFILL_DURATION,
             Self::Short => OVERDUE,
             Self::Measuring | Self::Keyframes(_) => self.target() + MIN_DURATION,
         }

@@ -15,7 +15,7 @@ use swarmcast_proto::{Generation, GenerationId};
 use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
 use swarmcast_media::{Container, Remuxer};
 
-use self::lengths::{Lengths, MIN_DURATION, REFILL_SEGMENTS};
+use self::lengths::{Lengths, MIN_DURATION};
 pub use self::low_latency::PartNumber;
 use self::parts::Parts;
 
@@ -85,10 +85,6 @@ pub struct Segmenter {
     pcr: PcrTracker,
     /// The open segment follows a discontinuity.
     broken: bool,
-    /// The first segment after the latest stall.
-    after_stall: Option<u64>,
-    /// The first segment after the latest discontinuity that ended a stall.
-    refill: Option<u64>,
     ended: bool,
 }
 
@@ -110,17 +106,6 @@ impl Segmenter {
     /// The playlist's target duration. A player asks for something about once in that time.
     pub fn target(&self) -> Duration {
         self.lengths.target()
-    }
-
-    /// No video has come for so long that players have run dry. Ends the segment that is growing.
-    pub fn stall(&mut self) {
-        self.cut();
-        self.after_stall = Some(self.next_number());
-    }
-
-    /// How many segments there are since a discontinuity last ended a stall.
-    pub fn refilled(&self) -> Option<u64> {
-        self.refill.map(|first| self.next_number() - first)
     }
 
     /// Stops listing all that it holds. Players begin a few segments from the end, whatever their age.
@@ -159,11 +144,6 @@ impl Segmenter {
             if !keyframe {
                 return;
             }
-            // An origin sends the last of an encoder's video when it gives that up, which may be within the stall.
-            let next = self.next_number();
-            if self.after_stall.take().is_some_and(|it| next <= it + 1) && next > self.first_fresh {
-                self.refill = Some(next);
-            }
         } else {
             self.advance(first_step);
         }
@@ -175,9 +155,7 @@ impl Segmenter {
         }
         for (packet, step) in packets.zip(steps) {
             // Newcomers begin at the first fresh segment, and cannot at a very short one.
-            let follows_break = self.broken && self.next_number() > self.first_fresh;
-            let is_refill = self.refilled().is_some_and(|count| count < REFILL_SEGMENTS);
-            let enough = self.lengths.enough(follows_break, is_refill);
+            let enough = self.lengths.enough(self.broken && self.next_number() > self.first_fresh);
             if self.open.len() >= MAX_BYTES
                 || (packet.pid() == PAT_PID && self.open_duration >= enough)
             {

@@ -18,8 +18,6 @@ const LEAST_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const TARGETS_BEHIND: i64 = 4;
 /// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
 const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
-/// After a stall VLC goes on once it has this many segments, which last 1.4 s. See journal 5601.
-const SEGMENTS_TO_RESUME: u64 = 5;
 /// hls.js waits 20 s for its first playlist. Shaka, which cannot begin on a placeholder, asks again after 10 s.
 const FIRST_PATIENCE: TimeDelta = TimeDelta::secs(15);
 const MAX_PLAYERS: usize = 256;
@@ -41,8 +39,6 @@ pub struct Poll {
     pub counts_segments: bool,
     /// It is never given the same playlist twice.
     pub minds_repeats: bool,
-    /// It polls once a second, so after a stall its second poll waits until there is enough to go on with.
-    pub polls_slowly: bool,
 }
 
 /// One that has been given a playlist.
@@ -126,7 +122,7 @@ impl HlsFeed {
             return;
         }
         // Left open, the last segment would count as fresh after the break.
-        self.segments.stall();
+        self.segments.cut();
         self.resumes_with = self.segments.next_number();
         if self.fresh_until.is_some_and(|until| now > until) {
             self.first_fresh = self.segments.next_number();
@@ -150,11 +146,7 @@ impl HlsFeed {
             player.heard = now;
             let is_stalled = next <= self.resumes_with && !self.segments.has_ended();
             let patience = if is_stalled { poll.patience } else { RELOAD_PATIENCE };
-            let is_too_little = poll.polls_slowly
-                && poll.listed > self.resumes_with
-                && self.segments.refilled().is_some_and(|count| count < SEGMENTS_TO_RESUME);
-            let is_waiting = (is_stalled || is_too_little || next <= poll.listed)
-                && now - poll.began <= patience;
+            let is_waiting = (is_stalled || next <= poll.listed) && now - poll.began <= patience;
             let is_repeat = next <= poll.listed && !self.segments.has_ended();
             if is_waiting || (is_repeat && poll.minds_repeats) {
                 return None;
@@ -207,7 +199,6 @@ mod tests {
 
     const CHROMIUM: u64 = 9;
     const EXOPLAYER: u64 = 8;
-    const VLC: u64 = 7;
     const STEP: TimeDelta = TimeDelta::millis(250);
 
     struct Rig {
@@ -252,7 +243,6 @@ mod tests {
                 patience,
                 counts_segments: player == CHROMIUM,
                 minds_repeats: player == EXOPLAYER,
-                polls_slowly: player == VLC,
             }
         }
 

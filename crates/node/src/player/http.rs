@@ -187,8 +187,7 @@ fn serve(
 }
 
 fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
-    let UserAgent { patience, counts_segments, minds_repeats, polls_slowly, .. } =
-        request.user_agent;
+    let UserAgent { patience, counts_segments, minds_repeats, .. } = request.user_agent;
     let began = clock::now();
     // An opener is given no segments yet, so its next request must not wait for more.
     let (player, variant) = match request.opens_hls() {
@@ -196,16 +195,7 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
         false => (request.player.unwrap_or_default(), request.variant),
     };
     let listed = shared.audience.lock().feed(request).listed(player, variant);
-    let poll = Poll {
-        player,
-        variant,
-        began,
-        listed,
-        patience,
-        counts_segments,
-        minds_repeats,
-        polls_slowly,
-    };
+    let poll = Poll { player, variant, began, listed, patience, counts_segments, minds_repeats };
     let mut last_written = None;
     while !has_left(&stream, &shared.connections)? {
         let (mut audience, now) = (shared.audience.lock(), clock::now());

@@ -18,8 +18,6 @@ pub struct UserAgent {
     /// It may give up on a playlist that has not changed, as ExoPlayer does after 3.5 target durations. So it is
     /// held until there is news, and sent a blank line whenever its `patience` runs out. See journal 4850.
     pub minds_repeats: bool,
-    /// It asks for the playlist only once in each target duration, however short the last segment was, as VLC does.
-    pub polls_slowly: bool,
 }
 
 impl UserAgent {
@@ -28,15 +26,13 @@ impl UserAgent {
     pub fn new(name: &str, sends_icy: bool, encodings: &str) -> Self {
         let is_chromiums = encodings.contains("identity;q=1");
         let is_ffmpeg = sends_icy && !name.contains("GStreamer");
-        let is_vlc = name.contains("VLC");
         // VLC goes on sooner if it is not answered in a stall. See journal 73.
-        let is_patient = is_ffmpeg || is_vlc;
+        let is_patient = is_ffmpeg || name.contains("VLC");
         let is_browser = name.starts_with("Mozilla/");
         Self {
             counts_segments: is_chromiums,
             is_browser,
             minds_repeats: !is_browser && !is_patient,
-            polls_slowly: is_vlc,
             patience: if is_patient { LONG_PATIENCE } else { SHORT_PATIENCE },
         }
     }
