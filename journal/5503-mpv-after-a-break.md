@@ -18,4 +18,4 @@ Each cell is the longest still after 12 s away, by RTMP and by SRT. The first ro
 **Four more runs** shared the machine with builds and browsers. In three, mpv stood still for 2.0 to 2.4 s and VLC for 1.6 to 2.7. In the fourth, by SRT, every player was about 1.1 s later, and mpv's 3.5 s and VLC's 3.8 failed the test.
 
 **It was reverted** (it is `f6d8db32`). In two of three runs of the whole suite, on a machine whose host was stealing its time, VLC stood still for 4.2 s when the encoder was replaced at once.
-[Journal 73](73-an-encoder-returns.md#hls) had seen that with short segments, and I should have heeded it. So mpv is again within 0.3 s of its limit.
+[Journal 73](73-an-encoder-returns.md#hls) had seen that with short segments, and I should have heeded it. So mpv was again within 0.3 s of its limit, until [journal 5601](5601-polls-that-just-missed-a-segment.md).

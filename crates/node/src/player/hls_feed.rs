@@ -18,6 +18,9 @@ const LEAST_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const TARGETS_BEHIND: i64 = 4;
 /// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
 const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
+/// The next segment may take this long to come, so a player that polls early, as ffmpeg does after a short
+/// segment, waits until this long after its last playlist. See journal 5601.
+const SEGMENT_WAIT: TimeDelta = TimeDelta::millis(2_000);
 /// hls.js waits 20 s for its first playlist. Shaka, which cannot begin on a placeholder, asks again after 10 s.
 const FIRST_PATIENCE: TimeDelta = TimeDelta::secs(15);
 const MAX_PLAYERS: usize = 256;
@@ -44,6 +47,8 @@ pub struct Poll {
 /// One that has been given a playlist.
 struct Player {
     heard: Instant,
+    /// When it was last given a playlist.
+    answered: Instant,
     /// The first segment that it is told of.
     first: u64,
     /// How many segments there were when it was last given each playlist.
@@ -145,20 +150,23 @@ impl HlsFeed {
         if let Some(player) = self.players.get_mut(&poll.player) {
             player.heard = now;
             let is_stalled = next <= self.resumes_with && !self.segments.has_ended();
-            let patience = if is_stalled { poll.patience } else { RELOAD_PATIENCE };
+            let until_due = player.answered + SEGMENT_WAIT - poll.began;
+            let patience = if is_stalled { poll.patience } else { RELOAD_PATIENCE.max(until_due) };
             let is_waiting = (is_stalled || next <= poll.listed) && now - poll.began <= patience;
             let is_repeat = next <= poll.listed && !self.segments.has_ended();
             if is_waiting || (is_repeat && poll.minds_repeats) {
                 return None;
             }
             player.listed.insert(poll.variant, next);
+            player.answered = now;
             return self.segments.playlist_from(player.first);
         }
         let first = self.segments.first_to_start_at(self.first_fresh, poll.counts_segments)?;
         let playlist = self.segments.playlist_from(first)?;
         if self.players.len() < MAX_PLAYERS {
             let listed = [(poll.variant, next)].into();
-            self.players.insert(poll.player, Player { heard: now, first, listed, fetched: None });
+            let player = Player { heard: now, answered: now, first, listed, fetched: None };
+            self.players.insert(poll.player, player);
         }
         Some(playlist)
     }
@@ -274,6 +282,23 @@ mod tests {
         rig.play(4);
         assert_eq!(rig.poll(2), Some((10..13).collect()));
         assert_eq!(rig.poll(1), Some((5..13).collect()));
+    }
+
+    #[test]
+    fn an_early_poll_waits_for_the_next_segment_and_a_timely_one_only_a_second() {
+        let mut rig = Rig::new();
+        rig.poll(1).unwrap();
+        let answered = rig.now;
+        rig.now += STEP;
+        rig.poll(1).unwrap();
+        assert_eq!(rig.now - answered, SEGMENT_WAIT + STEP);
+
+        rig.play(2);
+        rig.poll(1).unwrap();
+        rig.now += TimeDelta::secs(1);
+        let began = rig.now;
+        rig.poll(1).unwrap();
+        assert_eq!(rig.now - began, RELOAD_PATIENCE + STEP);
     }
 
     #[test]
