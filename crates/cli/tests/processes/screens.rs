@@ -12,6 +12,8 @@ use crate::rig::*;
 
 const KEY: &str = "the-stream-key";
 const PLAYERS: [&str; 3] = ["ffplay", "mpv", "vlc"];
+/// How long screens are watched after an encoder's return, of which the origin may take 2 s to put it on air.
+const WATCHED_S: f64 = 17.0;
 
 /// A viewer, and the player that it opened on a display of its own.
 struct Seat {
@@ -76,6 +78,7 @@ fn assert_the_picture_moves_when_the_encoder_returns(scheme: &str) {
     let (origin, url) =
         listening(&rig, &format!("--input {scheme}://127.0.0.1:0 --input-key {KEY}"));
     let url = url.replace("KEY", KEY);
+    let returning = [&clips[1], &clips[2]].map(|clip| clip.cue(&url));
     let mut encoder = go_live(&origin, || clips[0].publisher(&url));
     let seats: Vec<_> = (PLAYERS.map(|player| Seat::with(&rig, player)).into_iter())
         .chain(PLAYERS.map(|player| Seat::with_hls(&rig, player)))
@@ -84,19 +87,17 @@ fn assert_the_picture_moves_when_the_encoder_returns(scheme: &str) {
     watch(&seats, 4.0);
 
     let mut frozen = Vec::new();
-    for (clip, absence) in [(&clips[1], 0.0), (&clips[2], 12.0)] {
+    for ((clip, next), absence) in clips[1..].iter().zip(returning).zip([0.0, 12.0]) {
         drop(encoder);
         watch(&seats, absence);
-        let returned = Instant::now();
-        encoder = go_live(&origin, || clip.publisher(&url));
-        let connecting = returned.elapsed().as_secs_f64();
-        for (seat, seen) in seats.iter().zip(watch(&seats, 15.0)) {
+        encoder = next.start();
+        for (seat, seen) in seats.iter().zip(watch(&seats, WATCHED_S)) {
             // A player may first show what it had in hand, which is not a freeze.
             let times = seen.iter().skip(1).map(|&(at, _)| at);
-            let times: Vec<_> = [-connecting].into_iter().chain(times).chain([15.0]).collect();
-            let gaps = times.windows(2).map(|it| (it[1] - it[0], it[0] + connecting));
+            let times: Vec<_> = [0.0].into_iter().chain(times).chain([WATCHED_S]).collect();
+            let gaps = times.windows(2).map(|it| (it[1] - it[0], it[0]));
             let (freeze, from) = gaps.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap();
-            let new = seen.iter().find(|it| it.1 >= clip.first).map(|it| it.0 + connecting);
+            let new = seen.iter().find(|it| it.1 >= clip.first).map(|it| it.0);
             let name = &seat.name;
             let line = format!(
                 "{name}, away {absence} s: froze {freeze:.1} s from {from:.1}, new at {new:.1?}"

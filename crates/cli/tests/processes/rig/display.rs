@@ -1,7 +1,7 @@
 //! Real media players on a virtual X display, and the number of the frame that is on it.
 
 use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::{Command, Stdio};
 use std::thread;
@@ -66,6 +66,27 @@ impl NumberedClip {
 
     pub fn publisher(&self, url: &str) -> Command {
         publisher(&self.path, url)
+    }
+
+    pub fn cue(&self, url: &str) -> CuedEncoder {
+        let format = if url.starts_with("rtmp:") { "flv" } else { "mpegts" };
+        let mut command = ffmpeg(&format!("-re -i pipe:0 -c copy -f {format} {url}"));
+        let process = Process::spawn(command.stdin(Stdio::piped()));
+        CuedEncoder { process, clip: File::open(&self.path).unwrap() }
+    }
+}
+
+/// An encoder that has been loaded, which takes a busy machine a while, and has yet to read or call anything.
+pub struct CuedEncoder {
+    process: Process,
+    clip: File,
+}
+
+impl CuedEncoder {
+    pub fn start(mut self) -> Process {
+        let mut input = self.process.child.stdin.take().unwrap();
+        thread::spawn(move || io::copy(&mut self.clip, &mut input));
+        self.process
     }
 }
 
