@@ -1261,6 +1261,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5500. The final at full size, and where its time goes](5500-the-final-at-full-size.md)
 - [5503. mpv after a break](5503-mpv-after-a-break.md)
 - [5600. ffplay had no sound card](5600-ffplay-had-no-sound-card.md)
+- [5601. Polls that just missed a segment](5601-polls-that-just-missed-a-segment.md)
 - [5700. One address for one subtitle](5700-one-address-for-one-subtitle.md)
 
 <!-- End of the list. -->
