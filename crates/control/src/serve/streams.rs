@@ -362,9 +362,12 @@ impl Streams {
                 has_new_site |= stream.show(host, id, *hears_partner)?;
             }
         }
+        let count = all.len();
         all.retain(|_, it| {
             it.record.stage < Stage::Removed || it.running.is_some() || it.catch_up.is_some()
         });
+        // A removed stream goes only once its threads have ended, which may be long after its record changed.
+        let has_changed = has_changed || all.len() < count;
         self.catch_up();
         if has_changed || must_save {
             self.delete_recordings(&catalogue);
