@@ -8,7 +8,8 @@ import os
 
 from _kit import EDGE, ask, failed, nginx, origin, until, verdict
 
-origin("match", "red", f"--page {os.path.abspath('web/dist')} --edge http://{EDGE} --edge-budget 4Mbit", 60)
+# All addresses share a limit that goes by the budget. This one allows 10,000 requests, so only the address's own binds.
+origin("match", "red", f"--page {os.path.abspath('web/dist')} --edge http://{EDGE} --edge-budget 40Mbit", 60)
 nginx("match/edge-nginx.conf")
 if not until(lambda: ask(EDGE, "/swarmcast.wasm", "11.6.0.1")[0] == 200, 20):
     failed("there is no page")
