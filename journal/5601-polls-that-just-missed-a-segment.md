@@ -12,7 +12,7 @@ Each row is ten returns after 12 s, five by RTMP and five by SRT, with the varia
 | As it was | 2.5 to 2.9 in eight | In the other two it had enough old video to go on with |
 | **A poll may be held for 2 s** | 2.2 to 2.6 in eight | No segment changes |
 | That, and segments of 0.1, 0.8 and 0.5 s | 1.1 to 2.9 | |
-| That, and six segments of 0.3 s, only after a stall (`eb4e56a4`) | 1.1 to 2.4 | It moves the wait. In a second run ffplay ran dry later for up to 2.6 s, where it had 1.7, and VLC for 2.8, where it had 2.5 |
+| That, and six segments of 0.3 s, only after a stall (`8c741dd3`) | 1.1 to 2.4 | It moves the wait. In a second run ffplay ran dry later for up to 2.6 s, where it had 1.7, and VLC for 2.8, where it had 2.5 |
 
 The 2 s count from the player's last playlist. VLC polls a second after that, so it is held as long as before.
 
