@@ -249,7 +249,8 @@ pub struct Tally {
     recent_counts: RecentCounts,
 }
 
-fn with_headers(usage: Usage) -> u64 {
+/// The bytes that a cache sends for this `usage`.
+pub fn with_headers(usage: Usage) -> u64 {
     usage.bytes.saturating_add(usage.requests.saturating_mul(RESPONSE_HEADERS))
 }
 

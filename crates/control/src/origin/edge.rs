@@ -6,13 +6,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use swarmcast_node::http_client::probe;
-use swarmcast_proto::edge::{EdgeStats, PermitKey, Purpose, UNLIMITED, object_key_prefix};
+use swarmcast_proto::edge::{EdgeStats, PermitKey, Purpose, UNLIMITED, Usage, object_key_prefix};
 use swarmcast_proto::{Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::Snapshot;
 use swarmcast_server::gateway::{EdgeCertificate, Hls, HlsAuthority, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use super::nginx_limits::Limits;
+use crate::bill::summary::with_headers;
 use crate::quantity::megabits;
 use crate::reporter::rate;
 use crate::status::{Meter, Status};
@@ -256,14 +257,45 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     values.into_iter().fold(Limits::new(budget, file.bitrate).fill(NGINX_TEMPLATE), fill)
 }
 
+/// What live viewers draw from the edge, by the same estimate as the bill. [`EdgeStats::drawn`] only divides that
+/// among the purposes, since it has a tracker's whole past, and all that a silent holder may have drawn.
+#[derive(Default)]
+struct Draw {
+    fetched: Usage,
+    /// The bytes of about the last [`RATE_WINDOW`].
+    recent: f64,
+    /// The same of [`EdgeStats::drawn`].
+    weights: [f64; Purpose::ALL.len()],
+}
+
+impl Draw {
+    /// The rate for each purpose. So much of what came `before` is `kept` in it.
+    fn read(
+        &mut self,
+        kept: f64,
+        before: &EdgeStats,
+        now: &EdgeStats,
+    ) -> [Rate; Purpose::ALL.len()] {
+        self.recent = self.recent * kept + with_headers(self.fetched.raise_to(now.usage)) as f64;
+        for (index, weight) in self.weights.iter_mut().enumerate() {
+            *weight = *weight * kept + now.drawn[index].saturating_sub(before.drawn[index]) as f64;
+        }
+        // A byte for each lease decides until any holder has reported.
+        let weights = std::array::from_fn(|it| self.weights[it] + f64::from(now.leases[it]));
+        let all = weights.iter().sum::<f64>().max(f64::MIN_POSITIVE);
+        weights.map(|it| {
+            Rate::bytes_per_sec((it / all * self.recent / RATE_WINDOW.as_secs_f64()) as u64)
+        })
+    }
+}
+
 /// Turns the origin's counts into rates.
 #[derive(Default)]
 pub struct EdgeMeter {
     last: EdgeStats,
     sent: Meter,
     offload: super::offload::OffloadMeter,
-    /// In bytes a second, by purpose.
-    rates: [f64; Purpose::ALL.len()],
+    draw: Draw,
     /// The same for old video, and its bytes so far.
     old_video: (f64, Option<u64>),
 }
@@ -279,11 +311,7 @@ impl EdgeMeter {
         let &Snapshot { edge_leases: edge, own_leases: own, sent, .. } = snapshot;
         let before = std::mem::replace(&mut self.last, edge);
         let kept = (-elapsed.as_secs_f64() / RATE_WINDOW.as_secs_f64()).exp();
-        for (index, rate) in self.rates.iter_mut().enumerate() {
-            let bytes = edge.drawn[index].saturating_sub(before.drawn[index]);
-            *rate = *rate * kept + bytes as f64 / RATE_WINDOW.as_secs_f64();
-        }
-        let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
+        let [repair, no_path, start] = self.draw.read(kept, &before, &edge);
         let old_bytes = snapshot.pipeline.rewind.map_or(0, |it| it.edge_bytes);
         let (old_rate, before_old) = &mut self.old_video;
         let more_old = old_bytes - before_old.replace(old_bytes).unwrap_or(old_bytes);
@@ -337,7 +365,7 @@ impl EdgeMeter {
                 count(
                     "edge_bytes_total",
                     "An estimate of what they have drawn, by their word",
-                    edge.drawn.iter().sum(),
+                    with_headers(self.draw.fetched),
                 ),
                 count(
                     "edge_viewers",
@@ -363,6 +391,18 @@ impl EdgeMeter {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn the_edges_figures_leave_out_a_trackers_past_and_what_silent_holders_might_have_drawn() {
+        let (mut draw, usage) = (Draw::default(), Usage { bytes: 3_000_000, requests: 0 });
+        let stats = EdgeStats { drawn: [25_000_000, 75_000_000, 0], usage, ..EdgeStats::default() };
+        let rates = draw.read(0.0, &EdgeStats::default(), &stats);
+        assert_eq!(rates, [25_000, 75_000, 0].map(Rate::bytes_per_sec));
+        assert_eq!(draw.fetched, usage);
+        assert_eq!(draw.read(0.5, &stats, &stats), [12_500, 37_500, 0].map(Rate::bytes_per_sec));
+    }
+
     #[test]
     fn the_edge_asks_the_first_origin_for_hls_first() {
         let servers = super::servers_in_order("first:1", Some("second:1"), 32);
