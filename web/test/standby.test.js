@@ -9,6 +9,7 @@ import { read, until } from "./rig/browser.js";
 import { ageOf, loadClip } from "./rig/clip.js";
 import { here } from "./rig/network.js";
 import { Nginx } from "./rig/nginx.js";
+import { keepOnOneCore } from "./rig/one-core.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
 const OFFICE = { blocks_udp: true };
@@ -20,6 +21,7 @@ async function pair(stage, more = ["--cap", "10Mbit"]) {
   const primary = await Origin.start(first, clip, [...flags, "--standby", `${second.ip}:7350`]);
   const ofStandby = ["--standby-for", `${first.ip}:7350`, "--key", `${primary.data}/key`];
   const standby = await Origin.start(second, clip, [...flags, ...ofStandby], primary.began);
+  keepOnOneCore([stage.network.routerPid, primary.process.pid, standby.process.pid]);
   assert.equal(standby.link, primary.link);
   await Nginx.start(edge, readFileSync(`${standby.data}/edge-nginx.conf`, "utf8"));
   return { primary, standby, url: `${await stage.site()}/#${primary.link}`, edge };

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use rustix::process::Signal;
 
 use crate::rig::internet::{Host, Internet};
-use crate::rig::{Encoder, Process, Rig, Viewer, watch_on};
+use crate::rig::{Encoder, Process, Rig, Viewer, wait_until, watch_on};
 
 const FAULT_TIME: Duration = Duration::from_secs(4);
 /// Until then an app still has some of the cushion that it starts with, which would hide any pause.
@@ -19,6 +19,11 @@ struct Server {
 }
 
 impl Server {
+    fn is_broadcasting(&self) -> bool {
+        let said = self.process.said();
+        said.rfind("now broadcasting") > said.rfind("has taken over")
+    }
+
     /// For a while, the packets that each of these nftables `matches` picks at its hook are lost.
     fn lose(&self, matches: &[(&str, &str)]) {
         self.host.sh("nft add table inet fault");
@@ -55,6 +60,10 @@ fn assert_unseen(longest_ms: u64, fault: impl FnOnce(&Server, &Server)) {
         watch_on(&viewers, 1);
         sleep(SETTLING_TIME);
 
+        // If the machine has stopped the origin meanwhile, the two have rightly changed places.
+        if standby.is_broadcasting() {
+            std::mem::swap(&mut origin, &mut standby);
+        }
         let since_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
         fault(&origin, &standby);
         watch_on(&viewers, 40);
@@ -115,7 +124,7 @@ fn an_origin_that_is_paused_costs_no_frame() {
         origin.process.signal(Signal::STOP);
         sleep(FAULT_TIME);
         origin.process.signal(Signal::CONT);
-        origin.process.wait_to_say("has taken over");
+        wait_until("it gives way", || !origin.is_broadcasting());
     });
 }
 

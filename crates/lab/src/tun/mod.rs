@@ -25,8 +25,16 @@ const BATCH: usize = 64;
 
 /// Makes a device that never blocks, and has `poll` watch it.
 fn open(name: &str, poll: &Poll, token: Token) -> io::Result<Tun> {
+    watch(create(name)?, poll, token)
+}
+
+fn create(name: &str) -> io::Result<Tun> {
     let mut device = Tun::new_named(Interface::new(name)?)?;
     device.set_nonblocking(true)?;
+    Ok(device)
+}
+
+fn watch(device: Tun, poll: &Poll, token: Token) -> io::Result<Tun> {
     poll.registry().register(&mut SourceFd(&device.as_raw_fd()), token, Interest::READABLE)?;
     Ok(device)
 }

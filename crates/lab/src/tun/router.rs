@@ -18,7 +18,7 @@ use swarmcast_node::clock;
 use swarmcast_proto::{Instant, TimeDelta};
 use tappers::Tun;
 
-use super::{BATCH, DelayQueue, SlidingSecond, open, receive};
+use super::{BATCH, DelayQueue, SlidingSecond, create, receive, watch};
 
 /// An uplink's queue holds this much.
 const QUEUE: TimeDelta = TimeDelta::millis(200);
@@ -33,6 +33,28 @@ struct Command {
     ip: Ipv4Addr,
     #[serde(flatten)]
     verb: Verb,
+    /// That of a host which is to be added.
+    #[serde(skip)]
+    device: Option<Tun>,
+}
+
+impl Command {
+    /// Reads one, and does what may block. On the thread that forwards, that would cut off every host meanwhile.
+    fn prepare(line: &str) -> Result<Self> {
+        let command: Self = serde_json::from_str(line)?;
+        let Self { ip, verb: Verb::Add(Link { pid, .. }), .. } = command else {
+            return Ok(command);
+        };
+        let device = create(&format!("host{pid}"))?;
+        let steps = format!(
+            "ip link set host{pid} netns {pid} name eth0
+            echo 'addr add {ip}/16 dev eth0\nlink set eth0 up txqueuelen 5000
+            link set lo up\nroute add default dev eth0' | nsenter --net --target {pid} ip -batch -"
+        );
+        let status = std::process::Command::new("sh").args(["-ec", &steps]).status()?;
+        ensure!(status.success(), "{ip} could not be given its interface");
+        Ok(Self { device: Some(device), ..command })
+    }
 }
 
 #[derive(Deserialize)]
@@ -142,16 +164,8 @@ struct Router {
 }
 
 impl Router {
-    fn add(&mut self, ip: Ipv4Addr, link: Link) -> Result<()> {
-        let pid = link.pid;
-        let device = open(&format!("host{pid}"), &self.poll, Token(self.hosts.len()))?;
-        let steps = format!(
-            "ip link set host{pid} netns {pid} name eth0
-            echo 'addr add {ip}/16 dev eth0\nlink set eth0 up txqueuelen 5000
-            link set lo up\nroute add default dev eth0' | nsenter --net --target {pid} ip -batch -"
-        );
-        let status = std::process::Command::new("sh").args(["-ec", &steps]).status()?;
-        ensure!(status.success(), "{ip} could not be given its interface");
+    fn add(&mut self, ip: Ipv4Addr, link: Link, device: Tun) -> Result<()> {
+        let device = watch(device, &self.poll, Token(self.hosts.len()))?;
         self.by_ip.insert(ip, self.hosts.len());
         self.hosts.push(Host {
             link,
@@ -177,9 +191,9 @@ impl Router {
         self.index(ip).map(|index| &mut self.hosts[index])
     }
 
-    fn obey(&mut self, Command { ip, verb }: Command) -> Result<Value> {
+    fn obey(&mut self, Command { ip, verb, device }: Command) -> Result<Value> {
         match verb {
-            Verb::Add(link) => self.add(ip, link)?,
+            Verb::Add(link) => self.add(ip, link, device.expect("it has been prepared"))?,
             Verb::Read => {}
             Verb::Cut { cut } => self.host(ip)?.is_cut = cut,
             Verb::Block { kinds } => self.host(ip)?.blocked_kinds = kinds,
@@ -230,7 +244,7 @@ pub fn run() -> Result<()> {
     let ((sender, commands), readers_waker) = (mpsc::channel(), waker.clone());
     std::thread::spawn(move || {
         for line in std::io::stdin().lines().map_while(Result::ok) {
-            let _ = (sender.send(line), readers_waker.wake());
+            let _ = (sender.send(Command::prepare(&line)), readers_waker.wake());
         }
         drop(sender);
         readers_waker.wake()
@@ -260,7 +274,7 @@ pub fn run() -> Result<()> {
         router.deliver();
         loop {
             match commands.try_recv() {
-                Ok(line) => println!("{}", router.obey(serde_json::from_str(&line)?)?),
+                Ok(command) => println!("{}", router.obey(command?)?),
                 Err(TryRecvError::Empty) => break,
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
