@@ -54,6 +54,23 @@ fn a_standby_that_stands_still_leaves_a_healthy_origin_in_its_place() {
 }
 
 #[test]
+fn so_does_one_that_stands_still_with_the_origin_and_wakes_first() {
+    for viewers in [0, 3] {
+        let mut swarm = pair_with(viewers, |_| {});
+        for pause_ms in (50..=1_550).step_by(150) {
+            [ORIGIN, STANDBY].into_iter().for_each(|it| swarm.host(it).paused = true);
+            swarm.run(TimeDelta::millis(pause_ms));
+            for (woken, then_ms) in [(STANDBY, 40), (ORIGIN, 1_270)] {
+                swarm.host(woken).paused = false;
+                swarm.run_with(TimeDelta::millis(then_ms), |swarm| {
+                    assert_eq!(active(swarm), [ORIGIN], "{pause_ms} ms, {viewers} viewers");
+                });
+            }
+        }
+    }
+}
+
+#[test]
 fn a_standby_that_keeps_standing_still_takes_over_all_the_same() {
     let mut swarm = pair_with(3, |_| {});
     swarm.hosts.remove(&ORIGIN);

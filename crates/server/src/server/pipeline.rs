@@ -104,6 +104,9 @@ impl Pipeline {
         self.continue_ladder(origin, false);
         origin.set_compared_lag(self.log_lag.poll(clock::now(), origin.needs_compared_lag()));
         for _ in 0..CHUNKS_PER_TURN {
+            if origin.awaits_partner(clock::now()) {
+                return Ok(false);
+            }
             if !self.recorder.has_room() {
                 return Ok(self.hold_input());
             }
