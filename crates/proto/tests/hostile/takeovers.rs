@@ -419,3 +419,14 @@ fn no_drawn_takeover_repeats_or_reissues_anything_and_all_play_afterwards() {
         []
     );
 }
+
+#[test]
+fn viewers_of_a_standbys_term_wait_out_no_lag_when_that_standby_restarts_alone() {
+    let mut swarm = pair_with(4, |_| {});
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(18));
+    assert_all_follow(&swarm, STANDBY);
+    swarm.start_origin(STANDBY, Some(swarm.newest().manifest().term()), WALL_CLOCK);
+    swarm.run(TimeDelta::secs(6));
+    assert_all_follow(&swarm, STANDBY);
+}

@@ -40,6 +40,8 @@ struct LastPlay {
     /// The first generation that has been neither played nor reported skipped.
     expected: GenerationId,
     position: Position,
+    /// The standby signed it, and so dated it by its own feed, whichever origin began the epoch.
+    is_standbys: bool,
     at: Instant,
     delay: TimeDelta,
 }
@@ -147,7 +149,7 @@ impl Splicer {
         let shown = self.shown_lag.filter(|&(of, _)| of == run);
         let lag = shown.map_or(LONGEST_FEED_LAG, |(_, lag)| lag + SKEW);
         let may_be_older = manifest.is_lag_unknown()
-            && last.position.0.is_standby() != run.is_standby()
+            && last.is_standbys != run.is_standby()
             && now - delay - lag < last.at - last.delay;
         may_be_older || self.played_before(now, manifest).is_some()
     }
@@ -289,8 +291,9 @@ impl Splicer {
                     let named = |id| Named { id, at: now, date: now - *delay };
                     self.names.extend(generation.manifest().picture_id().map(named));
                 }
-                self.last =
-                    Some(LastPlay { expected: id.next(), position, at: now, delay: *delay });
+                let (expected, delay) = (id.next(), *delay);
+                let is_standbys = generation.manifest().term().is_standby();
+                self.last = Some(LastPlay { expected, position, is_standbys, at: now, delay });
             }
             _ => {}
         }
