@@ -26,6 +26,7 @@ mod relays;
 mod renditions;
 mod rig;
 mod server_losses;
+mod starved;
 mod successors;
 mod takeovers;
 mod tickets;

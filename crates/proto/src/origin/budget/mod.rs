@@ -2,15 +2,17 @@
 
 mod ledger;
 mod pool;
+mod stalls;
 
 use self::ledger::{Demands, Ledger};
 pub use self::pool::{Pool, PoolDemand};
+use self::stalls::Stalls;
 use super::exchange::{CopyDemand, FrontendDemand, FrontendShare, SwarmDemand, SwarmShare};
 use crate::congestion::uplink::UplinkEstimator;
 use crate::congestion::vote::Voter;
 use crate::tuning::LANES;
 use crate::wire::Feedback;
-use crate::{ConnectionId, Instant, Params, Rate};
+use crate::{ConnectionId, Instant, Params, Rate, TimeDelta};
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard limit.
 const PACED_SHARE: f64 = 0.94;
@@ -38,6 +40,7 @@ pub(super) struct Budget {
     cap: Rate,
     /// Finds out if the line is slower than the cap.
     uplink: UplinkEstimator,
+    stalls: Stalls,
     /// Leases on the origin's own port have yet to be fitted to the new cap.
     is_cap_lowered: bool,
     /// Its part of the cap, if other streams have parts too.
@@ -53,6 +56,7 @@ impl Budget {
             params,
             cap,
             uplink,
+            stalls: Stalls::new(now),
             is_cap_lowered: false,
             share: None,
             pool_demand: PoolDemand::default(),
@@ -83,6 +87,11 @@ impl Budget {
         self.uplink.record_sent(now, sent);
     }
 
+    /// The origin has been kept from sending for this long, and cannot make up for it.
+    pub fn on_stall(&mut self, lost: TimeDelta) {
+        self.stalls.add(lost);
+    }
+
     /// Takes a child's report on what has reached it.
     pub fn on_feedback(
         &mut self,
@@ -111,6 +120,7 @@ impl Budget {
             self.uplink.reset(self.cap);
         }
         self.uplink.update(now, USUAL_LOSS);
+        self.stalls.update(now);
         self.uplink.hard_limit()
     }
 
@@ -138,8 +148,8 @@ impl Budget {
         let FrontendDemand { promised, joins } = frontend;
         let least = total(swarms, |it| it.rate).scaled(LEAST_COPIES);
         let most = self.own_cap().scaled(PACED_SHARE);
-        let [capacity, pace] =
-            [self.uplink.estimate(), self.uplink.pace()].map(|it| it.max(least).min(most));
+        let sendable = self.uplink.estimate().min(most.scaled(self.stalls.usable_share()));
+        let [capacity, pace] = [sendable, self.uplink.pace()].map(|it| it.max(least).min(most));
 
         // The capacity can fall below what has been promised. A swarm's source must outlast that.
         let sources =
