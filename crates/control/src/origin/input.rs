@@ -11,7 +11,7 @@ use std::{env, thread};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
-use swarmcast_proto::{MAX_RENDITIONS, Rate, TimeDelta};
+use swarmcast_proto::{MAX_RENDITIONS, Rate, StreamKey, TimeDelta};
 use swarmcast_server::gateway::Tls;
 use swarmcast_server::{
     Ingest, IngestBuilder, IngestTimestamper, KeyedProtocol, LateEncoder, Protocol, Renditions,
@@ -20,6 +20,7 @@ use swarmcast_server::{
 use swarmcast_store::log::input::InputTap;
 use url::Url;
 
+use super::resumed_wait;
 use crate::quantity::parse_rate;
 use crate::status::Status;
 use crate::{MAX_DELAY, address};
@@ -261,6 +262,7 @@ pub fn watch_stdin() -> IngestTimestamper {
 /// What the inputs need of the rest of the origin.
 pub struct Context<'a> {
     pub data: &'a Path,
+    pub stream: StreamKey,
     pub is_standby: bool,
     pub needs_tickets: bool,
     pub max_delay: TimeDelta,
@@ -274,7 +276,7 @@ pub struct Context<'a> {
 /// they listen for TCP.
 pub fn start(
     args: &Args,
-    Context { data, is_standby, needs_tickets, max_delay, advertised, tls }: Context,
+    Context { data, stream, is_standby, needs_tickets, max_delay, advertised, tls }: Context,
     stdin: IngestTimestamper,
     tap: InputTap,
     socket: &mut WebRtc,
@@ -301,6 +303,7 @@ pub fn start(
     let (mut stdin, mut listeners) = (Some(stdin), Vec::new());
     let mut protocols = Protocols::new(&args.encoders, data, is_standby, tls);
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
+    ingest.set_first_patience(end_after.and_then(|it| resumed_wait::patience(data, &stream, it)));
     // Opening a named pipe waits for its writer, which may open several in any order.
     let pipes: Vec<_> =
         args.input.clone().into_iter().map(|it| thread::spawn(|| open_pipe(it))).collect();

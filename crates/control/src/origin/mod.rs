@@ -16,6 +16,7 @@ mod nginx_limits;
 mod offload;
 mod paid_partner;
 pub mod reload;
+mod resumed_wait;
 pub mod rewind;
 mod rtp;
 mod screens;
@@ -139,6 +140,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     let max_delay = args.max_delay();
     let context = input::Context {
         data: &args.data,
+        stream,
         is_standby,
         needs_tickets,
         max_delay,

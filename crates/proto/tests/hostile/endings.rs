@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Event, Rate, State, TimeDelta};
 
-use crate::failover::{cut, pair_with};
+use crate::failover::{active, cut, pair_with};
 use crate::failover_progress::{end_alone_after, ended, finish};
 use crate::rig::*;
 use crate::successors::join_the_edge;
@@ -171,4 +171,53 @@ fn an_origin_that_has_left_the_broadcast_to_the_other_does_not_end_it() {
     swarm.run(TimeDelta::secs(10));
     swarm.assert_undisturbed();
     assert!(swarm.promises.durable.values().all(|it| !it.manifest().last));
+}
+
+/// The encoder leaves, and these origins restart on their own logs.
+fn restarted_off_air(origins: &[SocketAddr]) -> Swarm {
+    let mut swarm = pair_with(3, |_| {});
+    [ORIGIN, STANDBY].into_iter().for_each(|it| swarm.origin_at(it).1.camera_off = true);
+    swarm.run(TimeDelta::secs(5));
+    let newest = swarm.newest().clone();
+    for &at in origins {
+        swarm.start_origin(at, Some(newest.id().epoch), WALL_CLOCK);
+        let (origin, studio) = swarm.origin_at(at);
+        origin.role.recall(std::slice::from_ref(&newest));
+        studio.camera_off = true;
+    }
+    swarm.run(TimeDelta::secs(5));
+    swarm
+}
+
+#[test]
+fn of_two_that_stand_by_one_signs_the_end_once_both_inputs_are_over() {
+    for restarted in [&[ORIGIN][..], &[ORIGIN, STANDBY]] {
+        for (order, apart_s) in
+            [([ORIGIN, STANDBY], 0), ([ORIGIN, STANDBY], 20), ([STANDBY, ORIGIN], 20)]
+        {
+            let mut swarm = restarted_off_air(restarted);
+            finish(&mut swarm, order[0]);
+            swarm.run(TimeDelta::secs(apart_s));
+            assert!(swarm.promises.durable.values().all(|it| !it.manifest().last));
+            finish(&mut swarm, order[1]);
+            swarm.run(MAX_DELAY);
+            assert_eq!(
+                (ended(&swarm), active(&swarm)),
+                (3, vec![ORIGIN]),
+                "{restarted:?}, {order:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_restarted_origin_whose_partner_is_lost_signs_the_end_only_on_the_operators_word() {
+    let mut swarm = restarted_off_air(&[ORIGIN, STANDBY]);
+    swarm.hosts.remove(&ORIGIN);
+    finish(&mut swarm, STANDBY);
+    swarm.run(TimeDelta::secs(20));
+    assert_eq!(ended(&swarm), 0);
+    end_alone_after(&mut swarm, STANDBY, 0);
+    swarm.run(MAX_DELAY);
+    assert_eq!(ended(&swarm), 3);
 }

@@ -160,6 +160,7 @@ pub struct IngestBuilder {
     max_delay: TimeDelta,
     limits: LagLimits,
     hang_up: Option<HangUp>,
+    first_patience: Option<Duration>,
     /// The first, if there is any.
     subtitles_file: Option<Metadata>,
     reports: SyncSender<Report>,
@@ -172,6 +173,11 @@ impl IngestBuilder {
     /// languages. Call it before opening any input.
     pub fn set_repackage(&mut self, repackages: bool) {
         self.repackages = repackages;
+    }
+
+    /// Has an input end if its first encoder, or its HLS stream, has not come in this time. Call it before opening any.
+    pub fn set_first_patience(&mut self, patience: Option<Duration>) {
+        self.first_patience = patience;
     }
 
     /// Has what encoders and pipes deliver saved. Call it before adding subtitles or any input.
@@ -381,6 +387,7 @@ impl IngestBuilder {
             restamper: Default::default(),
             dates,
             hang_up: None,
+            first_patience: self.first_patience,
             is_datagrams: false,
             failed_starts: 0,
             subtitles: self.ingest.subtitles.clone(),
@@ -471,6 +478,7 @@ impl Ingest {
             max_delay: TimeDelta::ZERO,
             limits: LagLimits::default(),
             repackages: false,
+            first_patience: None,
             hang_up: None,
             subtitles_file: None,
             reports,

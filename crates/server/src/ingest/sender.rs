@@ -76,6 +76,8 @@ pub struct IngestSender {
     pub max_feed_lag: TimeDelta,
     /// `None` if its source cannot be hung up on, or the operator would rather keep it.
     pub hang_up: Option<HangUp>,
+    /// See [`IngestBuilder::set_first_patience`](super::IngestBuilder::set_first_patience).
+    pub first_patience: Option<Duration>,
     /// Its source sends plain UDP.
     pub is_datagrams: bool,
     /// How often ffmpeg has failed since the last part was sent.
@@ -131,7 +133,7 @@ impl IngestSender {
                 clock::now() - TimeDelta::from_secs_f64(ago.as_secs_f64()),
             );
         }
-        let (mut patience, mut is_first) = (Duration::MAX, true);
+        let (mut patience, mut is_first) = (self.first_patience.unwrap_or(Duration::MAX), true);
         while let Ok(Session { stream, route, joint, call_reserve, feed }) =
             admitted.recv_timeout(patience)
         {

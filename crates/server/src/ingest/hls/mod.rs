@@ -71,7 +71,7 @@ pub(super) fn follow(
         asked: Instant::LONG_AGO,
     };
     let (mut following, mut plan_error) = (None::<Following>, None);
-    let mut last_sent = None;
+    let (began, mut last_sent) = (clock::now(), None);
     let mut tap = sender.tap.clone().map(|it| Arc::new(HlsTap::new(it)));
     loop {
         let is_troubled = following.as_ref().is_none_or(Following::is_troubled);
@@ -109,6 +109,10 @@ pub(super) fn follow(
             if idle_s.zip(end_after).is_some_and(|(idle_s, limit)| idle_s > limit.as_secs_f64()) {
                 break;
             }
+        }
+        let patience = sender.first_patience.filter(|_| last_sent.is_none());
+        if patience.is_some_and(|it| seconds_since(began) > it.as_secs_f64()) {
+            break;
         }
         thread::sleep(TICK);
     }
