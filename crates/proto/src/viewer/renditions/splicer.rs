@@ -40,7 +40,7 @@ struct LastPlay {
     /// The first generation that has been neither played nor reported skipped.
     expected: GenerationId,
     position: Position,
-    /// The standby signed it, and so dated it by its own feed, whichever origin began the epoch.
+    /// The standby signed it. If the other origin began the epoch, the two have one encoder, so names show any repeat.
     is_standbys: bool,
     at: Instant,
     delay: TimeDelta,
@@ -149,6 +149,7 @@ impl Splicer {
         let shown = self.shown_lag.filter(|&(of, _)| of == run);
         let lag = shown.map_or(LONGEST_FEED_LAG, |(_, lag)| lag + SKEW);
         let may_be_older = manifest.is_lag_unknown()
+            && last.position.0.is_standby() != run.is_standby()
             && last.is_standbys != run.is_standby()
             && now - delay - lag < last.at - last.delay;
         may_be_older || self.played_before(now, manifest).is_some()
