@@ -1263,6 +1263,9 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5600. ffplay had no sound card](5600-ffplay-had-no-sound-card.md)
 - [5601. Polls that just missed a segment](5601-polls-that-just-missed-a-segment.md)
 - [5700. One address for one subtitle](5700-one-address-for-one-subtitle.md)
+- [5750. Takeovers for nothing](5750-takeovers-for-nothing.md)
+- [5751. The end, after a restart](5751-the-end-after-a-restart.md)
+- [5752. An origin that keeps being stopped](5752-an-origin-that-keeps-being-stopped.md)
 - [5900. The checks of 0.7.0](5900-the-checks-of-0-7-0.md)
 
 <!-- End of the list. -->
