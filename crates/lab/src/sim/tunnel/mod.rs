@@ -238,10 +238,8 @@ impl Tunnel {
                 self.on_flight(now, peer, real, flight, wire);
             }
             _ if is_signal(datagram) => self.signalling.on_signal(now, from, datagram, |_| true),
-            _ if !self.in_tab
-                && let Some(it) = introduction(datagram) =>
-            {
-                self.on_introduction(now, from, &it, wire)
+            _ if !self.in_tab && introduction(datagram).is_some() => {
+                self.on_introduction(now, from, &*introduction(datagram)?, wire)
             }
             _ if is_open || !(from_tab || self.in_tab) => {
                 self.signalling.on_datagram(now, from, datagram);
