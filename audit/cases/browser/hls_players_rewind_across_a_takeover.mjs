@@ -39,6 +39,8 @@ for (const name of ["hls.js", "Shaka"]) {
 
 const last = ((Date.now() - first.began) / 1000) * FPS;
 second.input.end();
+// A lone survivor waits to be told that its partner is lost.
+second.process.kill("SIGUSR1");
 await sleep(25_000);
 const replay = await PLAYERS.ffmpeg(url);
 await sleep(15_000);

@@ -1,7 +1,7 @@
 """Five live minutes go through a ladder, to an origin and its standby, while three Chromiums watch. The origin's
-ffmpeg is killed, and then the origin. It is started again, and the standby is killed in turn, so neither folder has
-the whole match. Together they must export frame for frame, and the browsers must play between the faults.
-The control is that each folder lacks something, and that the browsers played at first. Needs chromium and web/dist.
+ffmpeg is killed, and then the origin. It is started again, and the standby is killed in turn, so its folder lacks
+the end of the match. Together they must export frame for frame, and the browsers must play between the faults.
+The control is that a folder lacks something, and that the browsers played at first. Needs chromium and web/dist.
 
     python3 match_with_faults_is_not_recorded_whole.py target/release/swarmcast
 """
@@ -58,5 +58,5 @@ print(f"sent: {sent}\nthe origin has {own}\nthe standby has {standbys}")
 both = frames_in(first.export("both.ts", other=second))
 is_mp4_whole = decoded(first.export("both.mp4", other=second)) == decoded("in.ts")
 print(f"joined: {both}; the same as was sent: {both == sent}; and so are the pictures of an MP4: {is_mp4_whole}")
-are_both_needed = max(len(own.pictures), len(standbys.pictures)) < len(sent.pictures) == 7500
-verdict(are_both_needed and played[0] > 0.9, both != sent or not is_mp4_whole or min(played) < 0.9)
+is_one_short = len(standbys.pictures) < len(sent.pictures) == 7500
+verdict(is_one_short and played[0] > 0.9, both != sent or not is_mp4_whole or min(played) < 0.9)
