@@ -1266,6 +1266,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5750. Takeovers for nothing](5750-takeovers-for-nothing.md)
 - [5751. The end, after a restart](5751-the-end-after-a-restart.md)
 - [5752. An origin that keeps being stopped](5752-an-origin-that-keeps-being-stopped.md)
+- [5850. All the cases before 0.7](5850-all-the-cases-before-0.7.md)
 - [5900. The checks of 0.7.0](5900-the-checks-of-0-7-0.md)
 
 <!-- End of the list. -->
