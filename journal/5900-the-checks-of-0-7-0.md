@@ -8,7 +8,7 @@ It kept 132 of 146 promises, broke 10, and had no verdict on 4. [A second pass](
 
 | Run | First pass | Second pass | Cause |
 |---|---|---|---|
-| `time_from_peers` | P163: after a pair's survivor restarted, all 36 apps stood still for over 23 s. With 0.6 it was 1 s. | Not run | They waited out an unknown lag, from the origin that they had been following |
+| `time_from_peers` | P163: after a pair's survivor restarted, all 36 apps stood still for over 23 s. With 0.6 it was 1 s. | Not run | They waited out an unknown lag, from the origin that they had been following. `4f11566b` has since fixed that. |
 | `televisions` | P247: one newcomer of 32 got nginx's 502 | The same | Not traced |
 | `restarts`, `full_restart` | P3, P4: one viewer in each played 97.6 and 98.6% | Kept | Not traced |
 | `churn`, `slow_uplink`, `split`, `takeovers` | No verdict on times: the machine was too busy | Kept, but for P45: a spent origin had not exited after 20 s | Not traced |
@@ -30,6 +30,8 @@ Its parts ran one by one, and without the cases in `security`.
 | Attacks | 67 of 71, and the rest when repeated | `false_takeover` served browsers in 4.6 s. `idle_channels` opened too few. The two crowds at the edge showed no permits, and were mended. |
 | Drills | 18 of 22 | With three offices at once, the worst browsers played 31 to 42%. One at a time, they played 100, 95 and 98%. `primary_moved` failed twice, and 0.6 passes it: its tape is a loop, so the takeover waits 28 s (known issue 4052). |
 
+**`ailing` is not the machine's fault.** It ran again at a load of 53, with no delay line late, and kept 18 of 29. Apps decoded 92%, offices 90% and browsers 87%, and a newcomer took 35 s. No picture stepped back. Release 0.6 kept 99% for apps.
+
 **The offices of `standby` were a real fault.** After one timeout, nginx asked the origin that does not sign an object first, for a minute. If they are parted, that one answers 409, and the edge served nothing. Here it did not follow the other, and nginx cached nothing, which by reading is because of its 404.
 The first guess was that the record was right and the origins both broadcast. The rig had added the backfill's writes to the log's, since their files have the same names. `standby` was judged again from the same traces, and `ladder` was run again.
 
@@ -38,7 +40,7 @@ The first guess was that the record was right and the origins both broadcast. Th
 Ten paid matches of 92 s ran with `origin` and `serve` pairs, trackers, nginx, ladders, backup encoders, B-frames, and 30 and 50 pictures a second, by SRT, RTMP and `send`. Servers were killed, paused and parted, and came back on old and empty disks.
 Every picture showed its number, and was read from apps, ffmpeg, GStreamer, hls.js, a page that rewound, and each folder's export.
 
-Either folder gave the same pictures, and lacked only the last 0.8 s before a disk was destroyed. No stranger got video. The caps and the budget held. The bill from the log was exact, and its estimate was 65 to 102% of it. Three answers were wrong:
+Either folder gave the same pictures, and lacked only the last 0.8 s before a disk was destroyed. No stranger got video. The caps and the budget held. The bill from the log was exact, and its estimate was 65 to 102% of it. Three answers were wrong, and have since been fixed:
 
 - The bill of a whole server took the log's lines from before it began.
 - `export` called the delay between two encoders video that was not recorded.
