@@ -184,14 +184,23 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| path.display().to_string())
 }
 
+/// Once the first origin has failed, nginx asks it last for a minute.
+const ASKED_LAST: &str = "fail_timeout=60s";
+/// An object's signer stays first. While the origins are parted the other refuses, and nginx asks no further.
+const STAYS_FIRST: &str = "max_fails=0";
+
 /// The lines that name the origins to nginx, in the order in which it is to ask them. 0 `connections` is no limit.
-fn servers_in_order(origin: &str, standby: Option<&str>, connections: u32) -> String {
+fn servers_in_order(
+    origin: &str,
+    standby: Option<&str>,
+    connections: u32,
+    after_failure: &str,
+) -> String {
     let server = |name, how| format!("server {name} max_conns={connections} {how};");
     let Some(standby) = standby else { return server(origin, "max_fails=0") };
     // nginx has only two ranks, and takes turns within each. A great weight makes a third.
     let second = server(standby, "max_fails=0 backup weight=1000000000");
-    [server(origin, "fail_timeout=60s"), second, server(origin, "max_fails=0 backup")]
-        .join("\n    ")
+    [server(origin, after_failure), second, server(origin, "max_fails=0 backup")].join("\n    ")
 }
 
 fn nginx_config(file: &NginxFile, budget: Rate) -> String {
@@ -226,17 +235,25 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("hls_key", file.hls.password()),
         ("trackers_key", file.hls.admission.password()),
         ("origin_name", EdgeCertificate::NAME.into()),
-        ("origin_first", servers_in_order(&link.origin, link.standby.as_deref(), 0)),
+        ("origin_first", servers_in_order(&link.origin, link.standby.as_deref(), 0, STAYS_FIRST)),
         (
             "standby_first",
-            servers_in_order(standby, link.standby.as_ref().map(|_| &link.origin[..]), 0),
+            servers_in_order(
+                standby,
+                link.standby.as_ref().map(|_| &link.origin[..]),
+                0,
+                STAYS_FIRST,
+            ),
         ),
         ("has_standby", link.standby.is_some().to_string()),
         ("connect_timeout", if link.standby.is_some() { "1s" } else { "2s" }.into()),
         ("playlist_timeout", if link.standby.is_some() { "500ms" } else { "4s" }.into()),
         ("read_timeout", if link.standby.is_some() { "1s" } else { "4s" }.into()),
-        ("hls_servers", servers_in_order(&link.origin, link.standby.as_deref(), 32)),
-        ("player_servers", servers_in_order(&link.origin, link.standby.as_deref(), 256)),
+        ("hls_servers", servers_in_order(&link.origin, link.standby.as_deref(), 32, ASKED_LAST)),
+        (
+            "player_servers",
+            servers_in_order(&link.origin, link.standby.as_deref(), 256, ASKED_LAST),
+        ),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
@@ -405,7 +422,7 @@ mod tests {
 
     #[test]
     fn the_edge_asks_the_first_origin_for_hls_first() {
-        let servers = super::servers_in_order("first:1", Some("second:1"), 32);
+        let servers = super::servers_in_order("first:1", Some("second:1"), 32, super::ASKED_LAST);
         let asked_in_turn = Vec::from_iter(servers.lines().filter(|it| !it.contains("backup")));
         assert!(matches!(asked_in_turn[..], [only] if only.contains("first:1")), "{servers}");
     }
