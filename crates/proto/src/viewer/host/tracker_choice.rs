@@ -33,6 +33,8 @@ pub(in crate::viewer) struct TrackerChoice {
     is_listed: bool,
     /// The directory's first choice, when we last looked.
     first: Option<SocketAddr>,
+    /// That has changed since we chose, so it has not been tried.
+    is_first_new: bool,
     /// How many requests it has not answered, and when we noticed the first.
     unanswered: (u8, Instant),
     has_refused_socket: bool,
@@ -74,6 +76,7 @@ impl TrackerChoice {
             chosen: first,
             is_listed: false,
             first,
+            is_first_new: false,
             unanswered: (0, Instant::NEVER),
             has_refused_socket: false,
             refusals: 0,
@@ -115,6 +118,7 @@ impl TrackerChoice {
     pub fn on_directory_changed(&mut self, standing: Standing) {
         let first = self.directory.next_after(None);
         let is_referred = std::mem::take(&mut self.is_referred);
+        self.is_first_new |= self.first != first;
         if std::mem::replace(&mut self.first, first) != first || is_referred {
             self.return_after = FIRST_RETURN;
             if standing == Standing::Newcomer && self.chosen != first {
@@ -137,6 +141,7 @@ impl TrackerChoice {
         (self.turned_away_since, self.displaced_since) = (Instant::NEVER, Instant::NEVER);
         self.is_listed = tracker.is_some_and(|it| self.directory.name_of(it).is_some());
         (self.has_refused_socket, self.lacks_time_since) = (false, Instant::NEVER);
+        self.is_first_new = false;
     }
 
     /// Moves to another tracker, if it is time to. The chosen one is at `address`.
@@ -164,7 +169,9 @@ impl TrackerChoice {
             || (self.unanswered.0 >= most_unanswered && silent >= longest_silence * patience)
         {
             self.directory.on_silent(address);
-            self.move_to(self.directory.next_after(self.chosen));
+            // The origin is the last resort, so a first choice that has come meanwhile goes before it.
+            let untried = self.first.filter(|_| self.is_first_new && self.first != self.chosen);
+            self.move_to(self.directory.next_after(self.chosen).or(untried));
         } else if displaced >= self.return_after {
             self.return_after = (self.return_after * 2).min(LONGEST_WAIT);
             self.move_to(self.first);
@@ -179,7 +186,8 @@ impl TrackerChoice {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{address, at};
+    use crate::fixtures::{address, at, key};
+    use crate::wire::{ListVersion, ListedTracker, ServerName, TrackerList};
 
     /// Whom a viewer turns to in 30 s, and at which millisecond, while 30 trackers refuse its sockets.
     fn moves(standing: Standing, may_be_absent: bool) -> Vec<(i64, Option<SocketAddr>)> {
@@ -224,5 +232,30 @@ mod tests {
     #[test]
     fn a_viewer_that_lives_on_a_lease_tries_every_tracker_at_once() {
         assert_eq!(moves(Standing::Leaseholder, false)[29], (2_900, None));
+    }
+
+    #[test]
+    fn a_tracker_that_was_added_later_is_tried_before_the_origin_whatever_its_rank() {
+        let trackers = [1, 2].map(|number| ListedTracker {
+            weight: 1,
+            name: ServerName::new(&address(number).to_string()).unwrap(),
+        });
+        let version = ListVersion { serial: 1, ..Default::default() };
+        let list = TrackerList::sign(version, &trackers, &key());
+        for seed in 0..20 {
+            let directory = TrackerDirectory::new(vec![address(1)], false, seed);
+            let mut choice = TrackerChoice::new(directory, 1.0);
+            choice.directory.on_list(at(0), &list);
+            choice.on_directory_changed(Standing::Leaseholder);
+            let moves = [0, 2_000].map(|ms| {
+                let silent = choice.chosen().unwrap();
+                (0..UDP_SILENCE.0).for_each(|_| choice.on_request());
+                choice.tick(at(ms), silent, Standing::Leaseholder, false);
+                choice.tick(at(ms + 1_500), silent, Standing::Leaseholder, false);
+                choice.chosen()
+            });
+            assert_eq!(moves[0], Some(address(2)));
+            assert_ne!(moves[1], Some(address(2)));
+        }
     }
 }
