@@ -12,7 +12,7 @@ A browser opened sockets to the origin, the standby and two trackers, and asked 
 | Silence | 5 datagrams and 1.2 s; by TCP, 3 and 3 s | The next |
 | Answers, but no first time | 5 s | The next |
 | Turned away | 8 s, doubling | The next with a weight |
-| It is at a spare or the origin | 10 s, doubling | Its first choice, unless it lives on a lease |
+| It is at a spare or the origin | 10 s, doubling | Its first choice. If it lives on a lease, only from the origin, and to one that is new to it |
 
 Each wait is up to half as long again, by viewer. A browser that has stopped announcing moves without a word, or a tracker's death would cost a handshake for each of its viewers.
 

@@ -150,8 +150,10 @@ impl TrackerChoice {
             *start = if holds { now.min(*start) } else { Instant::NEVER };
             if holds { (now - *start).scaled(1.0 / self.jitter) } else { TimeDelta::ZERO }
         };
+        // A leaseholder stays where it is, unless it came to the origin before it knew of its first choice.
+        let has_news = self.chosen.is_none() && self.is_first_new && self.is_open(self.first);
         let is_displaced = self.chosen != self.first
-            && standing != Standing::Leaseholder
+            && (standing != Standing::Leaseholder || has_news)
             && !self.chosen.is_some_and(|it| self.directory.is_open(it));
         let silent = since(&mut self.unanswered.1, self.unanswered.0 > 0);
         let turned_away = since(&mut self.turned_away_since, standing == Standing::TurnedAway);
@@ -234,14 +236,36 @@ mod tests {
         assert_eq!(moves(Standing::Leaseholder, false)[29], (2_900, None));
     }
 
-    #[test]
-    fn a_tracker_that_was_added_later_is_tried_before_the_origin_whatever_its_rank() {
-        let trackers = [1, 2].map(|number| ListedTracker {
+    fn list_of(numbers: &[u16]) -> TrackerList {
+        let listed = |&number| ListedTracker {
             weight: 1,
             name: ServerName::new(&address(number).to_string()).unwrap(),
-        });
+        };
         let version = ListVersion { serial: 1, ..Default::default() };
-        let list = TrackerList::sign(version, &trackers, &key());
+        TrackerList::sign(version, &Vec::from_iter(numbers.iter().map(listed)), &key())
+    }
+
+    #[test]
+    fn a_leaseholder_leaves_the_origin_only_for_a_tracker_that_it_has_since_learnt_of() {
+        let directory = TrackerDirectory::new(vec![address(1)], false, 0);
+        let mut choice = TrackerChoice::new(directory, 1.0);
+        choice.has_time = true;
+        choice.move_to(None);
+        let chosen_after = |choice: &mut TrackerChoice, times: [i64; 2]| {
+            for ms in times {
+                choice.tick(at(ms), address(0), Standing::Leaseholder, false);
+            }
+            choice.chosen()
+        };
+        assert_eq!(chosen_after(&mut choice, [0, 60_000]), None);
+        choice.directory.on_list(at(60_000), &list_of(&[2]));
+        choice.on_directory_changed(Standing::Leaseholder);
+        assert_eq!(chosen_after(&mut choice, [60_000, 70_000]), Some(address(2)));
+    }
+
+    #[test]
+    fn a_tracker_that_was_added_later_is_tried_before_the_origin_whatever_its_rank() {
+        let list = list_of(&[1, 2]);
         for seed in 0..20 {
             let directory = TrackerDirectory::new(vec![address(1)], false, seed);
             let mut choice = TrackerChoice::new(directory, 1.0);
