@@ -81,7 +81,8 @@ copyFileSync("core/opening/core_bg.wasm", "dist/swarmcast-opening.wasm");
 copyFileSync("core/loader/core_bg.wasm", "dist/swarmcast-loader.wasm");
 const inline = { entryPoints: ["src/inline.js"], banner: {}, minify: true, write: false };
 const [{ text: headStart }] = (await build({ ...common, ...inline })).outputFiles;
-const page = readFileSync("index.html", "utf8");
+// Viewers need neither its indentation nor its lines of comment.
+const page = readFileSync("index.html", "utf8").replace(/^ *(\/\/.*\n|\/\*.*\*\/\n)|^ +/gm, "");
 writeFileSync(
   "dist/index.html",
   page.replace(' id="head-start">', () => `>${headStart}`),
