@@ -120,7 +120,7 @@ fn the_aar_has_a_library_for_each_processor_and_its_classes_play_in_exoplayer() 
         for it in armeabi-v7a:ARM arm64-v8a:AArch64 x86_64:X86-64; do
             readelf --wide --file-header --segments --dyn-syms jni/${it%:*}/libswarmcast_ffi.so > elf
             grep -q \"Machine:.*${it#*:}\" elf; grep -q uniffi_swarmcast_ffi_fn_constructor_viewer_new elf
-            test $(grep LOAD elf | grep -vc 0x4000$) = 0
+            test $(grep -w LOAD elf | grep -vc 0x4000$) = 0
         done",
     );
     let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 30Mbit");
