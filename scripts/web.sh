@@ -45,7 +45,7 @@ module() {
     fi
     $wasm_opt "${features[@]}" "${shrinking[@]}" "$core" -o "$core"
     node web/order-functions.js "$core"
-    $wasm_opt "${features[@]}" --reorder-functions-by-name "$core" -o "$core"
+    $wasm_opt "${features[@]}" --reorder-functions-by-name --strip-producers "$core" -o "$core"
     touch "$3/done"
 }
 
