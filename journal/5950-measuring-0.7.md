@@ -92,7 +92,7 @@ The machine was a little busier for 0.7, whose third neighbour was the rival and
 
 No run had a violation. `league-shipped` had a `quality` of 0.913 and 0.896, and an `offload` of 0.334 and 0.341.
 
-Two look worse than their records from before cards. The tenth had 0.9990 and a median join of 2.46 s, on the same seed. `phones` had 0.989 to 0.999, but on seeds 11 to 13, so that is not yet shown to be a regression. Neither is traced.
+Two look worse than their records from before cards. The tenth had 0.9990 and a median join of 2.46 s, on the same seed. `phones` had 0.989 to 0.999 on seeds 11 to 13, and those now give 0.902, 0.878 and 0.943, at both `1d73da24` and `549ccb6a`. On today's file, 0.6.0 gives 0.623 for seed 11. Neither is traced.
 
 ## Not measured
 

@@ -1268,6 +1268,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5752. An origin that keeps being stopped](5752-an-origin-that-keeps-being-stopped.md)
 - [5850. All the cases before 0.7](5850-all-the-cases-before-0.7.md)
 - [5900. The checks of 0.7.0](5900-the-checks-of-0-7-0.md)
+- [5950. Measuring 0.7 against 0.6.0, and against p2p-media-loader 5.1](5950-measuring-0.7.md)
 - [6000. The final on 0.7.0](6000-the-final-on-0-7-0.md)
 
 <!-- End of the list. -->
