@@ -2,7 +2,7 @@
 //! with all of it, since an earlier export may be the only copy of its video.
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -174,6 +174,7 @@ impl Draft {
     /// Whether it begins with all that is now in its place.
     fn loses_nothing(&self) -> io::Result<bool> {
         let Some(mut old) = self.old.as_ref().map(BufReader::new) else { return Ok(true) };
+        old.rewind()?;
         let (mut new, mut same_span) = (self.file.reopen()?, Vec::new());
         let mut compared = 0;
         while let len @ 1.. = old.fill_buf()?.len() {
@@ -271,6 +272,17 @@ mod tests {
         [&dead, &other].iter().for_each(|it| fs::write(it, "Goal").unwrap());
         Draft::new(&place, Container::Ts, &[]).unwrap();
         assert!(running.file.path().exists() && other.exists() && !dead.exists());
+    }
+
+    #[test]
+    fn a_second_comparison_reads_the_old_file_from_its_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let place = folder.path().join("match.ts");
+        fs::write(&place, "Goal").unwrap();
+        let mut draft = Draft::new(&place, Container::Ts, &[]).unwrap();
+        draft.file.write_all(b"Gone").unwrap();
+        draft.lock_old().unwrap();
+        assert_eq!([(); 2].map(|()| draft.loses_nothing().unwrap()), [false; 2]);
     }
 
     #[test]
