@@ -47,3 +47,12 @@ Either folder gave the same pictures, and lacked only the last 0.8 s before a di
 - After a takeover, the dashboard's rate for the edge was about ten times too high.
 
 About 5,000 malformed POSTs to `/signal`, of two origins, a tracker and `serve`, crashed nothing. Bad framing got 400 or 413, a paid stream named no peer, and the apps that were watching skipped nothing.
+
+## After the last fixes
+
+Some of this ran again at `549ccb6a`, side by side, at a load of about 25 and with 18% stolen.
+
+- **Six runs of `make promises`,** on seed 23: `time_from_peers`, `takeovers`, `televisions`, `rewinders`, `recorded_match` and `api_faults`. P163 is now kept. P45 and P247 broke again, and no other did.
+- **Three of the paid matches.** Two gave nothing wrong. In the one with a ladder, GStreamer went back from 14.37 to 14.00 s, ten seconds before the first fault. And one folder's `export` failed on a file of off-air video that it had itself just written. That is fixed.
+- **`a_third_rewinds_at_once`,** which had failed on the busy machine, passed. `match_with_faults_is_not_recorded_whole` was given too little time to end.
+- **`make paired` against 0.6.0,** from seed 844501832: 53 of 54 passed, and 14 lines were unsure. `uplinks_fall_behind_a_weak_crowd` served 0.0201 less, as it had earlier.
