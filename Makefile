@@ -37,7 +37,7 @@ demo-hls: web
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
 # The tests come last, and each kind has the machine to itself.
 test:
-	@scripts/setup.sh chromium engines ffmpeg firefox kotlin linters namespaces nginx players prometheus \
+	@scripts/setup.sh chromium engines faketime ffmpeg firefox kotlin linters namespaces nginx players prometheus \
 		pebble recent-ffmpeg routers script-linters shaka-packager shaka-player strace web windows
 	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
 	$(MAKE) --jobs --output-sync --keep-going simulated-test
@@ -223,6 +223,12 @@ link-cost: browser-rig
 	@scripts/setup.sh firefox
 	$(SEALED) node web/bench/link.js
 
+# make starved-firefox [DURATION=120]: how often a starved Firefox goes back, by itself and at the player's seeks.
+.PHONY: starved-firefox
+starved-firefox: browser-rig
+	@scripts/setup.sh firefox
+	$(SEALED) node web/test/starved-firefox.js
+
 # make first-picture [ROUND_TRIP_MS=100] [LOSS=0] [KBPS=2000] [VISITS=9]: the steps of a first visit.
 .PHONY: first-picture
 first-picture: browser-rig
@@ -305,7 +311,7 @@ saturday: programs
 # The cases that audit/cases/quick.txt lists. A /run of their own lets them name networks without being root.
 .PHONY: quick-cases
 quick-cases: programs
-	@scripts/setup.sh ffmpeg namespaces nginx routers strace
+	@scripts/setup.sh faketime ffmpeg namespaces nginx routers strace
 	$(SEALED) --mount sh -c 'mount -t tmpfs none /run && exec "$$@"' - python3 -B audit/run_cases.py \
 		target/$(PROFILE)/swarmcast --jobs $$(($$(getconf _NPROCESSORS_ONLN) / 3 + 1)) $$(grep -v '^#' audit/cases/quick.txt)
 
@@ -337,13 +343,14 @@ storm: web build
 		$(if $(STANDBY:0=),--standby) $(if $(PAGE:0=),--page) $(if $(PAID:0=),--paid) \
 		$(if $(REPORT),--report "$(REPORT)") $(if $(PROGRAM),--program "$(PROGRAM)") $(OPTIONS)
 
-# make final VIEWERS=n [REPORT=file] [KBPS=500] [SEED=1] [OPTIONS=...]: the final on this machine, with the shipped servers,
+# make final VIEWERS=n [REPORT=file] [KBPS=500] [BROWSERS=n] [SEED=1] [OPTIONS=...]: the final on this machine, with the shipped servers,
 # and then in the simulator. See docs/contributor/real-sockets.md.
 .PHONY: final
-final: build
-	@scripts/setup.sh namespaces
-	scripts/final.py $(or $(VIEWERS),1000) $(KBPS:%=--kbps %) $(SEED:%=--seed %) > target/final.toml
-	target/release/swarmcast-lab run target/final.toml --viewers-per-process 100 $(if $(REPORT),--report "$(REPORT)") $(OPTIONS)
+final: build $(if $(BROWSERS),web)
+	@scripts/setup.sh namespaces $(if $(BROWSERS),chromium)
+	scripts/final.py $(or $(VIEWERS),1000) $(KBPS:%=--kbps %) $(BROWSERS:%=--browsers %) $(SEED:%=--seed %) > target/final.toml
+	target/release/swarmcast-lab run target/final.toml --viewers-per-process 100 $(if $(BROWSERS),--player web/dist) \
+		$(if $(REPORT),--report "$(REPORT)") $(OPTIONS)
 	target/release/swarmcast-lab sim target/final.toml $(if $(REPORT),--report "$(basename $(REPORT)).simulated.json")
 
 # make takeovers [FIRST=seed] [COUNT=seeds]. Each core takes a hundred at a time.

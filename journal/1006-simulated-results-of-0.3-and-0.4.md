@@ -77,7 +77,7 @@ Nor was the baseline run again: [that comparison](1004-simulated-results-of-0.1-
 
 ## Everyday broadcasts
 
-These are [drawn at random](../docs/contributor/everyday.md), and in each everyone could be served. A family holds if 97% of its runs do, and none has an `on_time` under 0.97. Neither set of seeds had been run before.
+These are [drawn at random](../docs/contributor/simulator.md#everyday-broadcasts), and in each everyone could be served. A family holds if 97% of its runs do, and none has an `on_time` under 0.97. Neither set of seeds had been run before.
 
 | Family | Runs that held, at `d37c715d` | At `e2d6c728`, with at most 110 viewers |
 |---|---|---|

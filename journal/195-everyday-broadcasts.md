@@ -1,7 +1,7 @@
 # Everyday broadcasts
 
 **The problem.** Every scenario that we had worked on served its audience, and of 360 freshly drawn broadcasts in which everyone could be served, 176 did.
-A fix for those nine families could in turn fit only them. [`scripts/everyday.py`](../docs/contributor/everyday.md) therefore draws more kinds, and
+A fix for those nine families could in turn fit only them. [`scripts/everyday.py`](../docs/contributor/simulator.md#everyday-broadcasts) therefore draws more kinds, and
 checks a property that needs no expected figure: more means never serve fewer people.
 
 ## Families as lists of changes

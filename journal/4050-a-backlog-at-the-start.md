@@ -33,4 +33,4 @@ The picture then came 2.0 to 3.1 s after the backlog's end.
 - We first dropped whatever was dated before the part before it. A ladder's dates step back when it takes up late sound, and it lost 25 pictures.
 - We had hoped to delete the rule for races in mid-stream. It stays: that is a gain of 2% on a clock that was known, and this is one of 22% on a clock that is not.
 
-**The cost.** A source's first picture comes 0.4 s later, and later ones do not. In three runs each, the longest freeze at an SRT encoder's return, which is mpv's on HLS, was 2.6 s before and 2.6 to 2.8 s after. A source whose timestamps always run over 1.3 times too fast, as a pipe with no pacing does, is recorded and not played. The start of a backlog that drains slowly stays a known issue, and the rest is in [the limits](../docs/reference/limits.md#what-no-program-can-tell).
+**The cost.** A source's first picture comes 0.4 s later, and later ones do not. In three runs each, the longest freeze at an SRT encoder's return, which is mpv's on HLS, was 2.6 s before and 2.6 to 2.8 s after. A source whose timestamps always run over 1.3 times too fast, as a pipe with no pacing does, is recorded and not played. The start of a backlog that drains slowly stays a known issue, and the rest is in [the limits](../docs/limits.md#what-no-program-can-tell).

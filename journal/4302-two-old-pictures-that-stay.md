@@ -1,6 +1,6 @@
 # 4302. Two old pictures that no page can remove
 
-[Journal 603](603-old-pictures-that-no-page-can-remove.md) and [1042](1042-no-window-without-a-twin.md) left two known issues. A second reading looked for fixes, by argument alone, and found none. Both are now [limits](../docs/reference/limits.md#the-player).
+[Journal 603](603-old-pictures-that-no-page-can-remove.md) and [1042](1042-no-window-without-a-twin.md) left two known issues. A second reading looked for fixes, by argument alone, and found none. Both are now [limits](../docs/limits.md#the-player).
 
 **A browser that wakes.** Only a frame that was black before the stop would help. Nothing announces the stop, and an animation needs the compositor, which is stopped too.
 

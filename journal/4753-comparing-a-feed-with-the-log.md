@@ -27,6 +27,6 @@ There is no answer without ffmpeg, after only a slate or a loop, or before the t
 | A silent slate, and no way to go on from the log | The least that fits, if the origin had had nothing new for 11 s | The most that fits, up to 30 s |
 | The same, going on from the log | The least that fits | The difference between the two origins' dates for the log's last bytes |
 
-**The cost** is that skip. The dearest is one encoder and a standby that was started only after the origin had died: those who were watching wait up to 30 s, where they waited 8. A feed that is over 30 s late from its first frame is [among the limits](../docs/reference/limits.md#what-no-program-can-tell). The comparison's cost in processor time was not measured.
+**The cost** is that skip. The dearest is one encoder and a standby that was started only after the origin had died: those who were watching wait up to 30 s, where they waited 8. A feed that is over 30 s late from its first frame is [among the limits](../docs/limits.md#what-no-program-can-tell). The comparison's cost in processor time was not measured.
 
 The code that lines feeds up by names and sizes stays. It needs no ffmpeg, and skips less where it works.

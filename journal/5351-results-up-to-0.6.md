@@ -101,7 +101,7 @@ These are all **of older code.**
 
 | Set | Result | Commit |
 |---|---|---|
-| [Everyday broadcasts](../docs/contributor/everyday.md), about 100 of each family | All held in `swarm`, `campus`, `holes`, `edge` and `idle`. 96 to 99% held in `origin`, `budget`, `slump` and `ladder`, where one played 95.9% | `d37c715d` |
+| [Everyday broadcasts](../docs/contributor/simulator.md#everyday-broadcasts), about 100 of each family | All held in `swarm`, `campus`, `holes`, `edge` and `idle`. 96 to 99% held in `origin`, `budget`, `slump` and `ladder`, where one played 95.9% | `d37c715d` |
 | More cap, budget or upload should never serve fewer | Of 41 broadcasts, one did, by 0.16 | Release 0.3 |
 | Twelve browsers on a small origin, 100 seeds each | Mean `served` is 0.77 in `few`, 0.85 in `few-holes`, 0.53 in `few-swinging` and 0.31 with no RTP. 0, 2, 1 and 6 runs played under 99%, the worst 79% | `0a2fbec7` |
 | The soak from 2,000,000: random faults | Of 5,000, none had a violation. Eight missed promise 3, the worst at 94.5%. The code was tuned on these seeds | `e2d6c728` |

@@ -1270,5 +1270,29 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [5900. The checks of 0.7.0](5900-the-checks-of-0-7-0.md)
 - [5950. Measuring 0.7 against 0.6.0, and against p2p-media-loader 5.1](5950-measuring-0.7.md)
 - [6000. The final on 0.7.0](6000-the-final-on-0-7-0.md)
+- [6100. The log ran ahead of its cover](6100-the-log-ran-ahead-of-its-cover.md)
+- [6101. A run that only the log has](6101-a-run-that-only-the-log-has.md)
+- [6102. Arrivals do not date a backlog](6102-arrivals-do-not-date-a-backlog.md)
+- [6110. Copies have no order](6110-copies-have-no-order.md)
+- [6111. A clip goes by when its video was made](6111-a-clip-goes-by-when-video-was-made.md)
+- [6113. A stall shows in its own folder](6113-a-stall-shows-in-its-own-folder.md)
+- [6150. GStreamer showed part of a segment twice](6150-gstreamer-showed-part-of-a-segment.md)
+- [6151. ExoPlayer on the origin's HLS, and one writer of playlists](6151-exoplayer-on-the-origins-hls.md)
+- [6200. Panics that only trap](6200-panics-that-only-trap.md)
+- [6201. A segment that is its parts](6201-a-segment-that-is-its-parts.md)
+- [6202. A starved Firefox goes back](6202-a-starved-firefox-goes-back.md)
+- [6203. The proxy, with time to run](6203-the-proxy-with-time-to-run.md)
+- [6250. What filled a small origin's room for joins](6250-what-filled-a-small-origin.md)
+- [6251. Revoked leases that lingered](6251-revoked-leases-that-lingered.md)
+- [6252. A weak crowd of browsers is served less than in 0.6](6252-a-weak-crowd-of-browsers.md)
+- [6300. A renewal's last chance](6300-a-renewals-last-chance.md)
+- [6301. A standby tests its hearing](6301-a-standby-tests-its-hearing.md)
+- [6302. Only manifests cross](6302-only-manifests-cross.md)
+- [6303. A stopped machine is no queue](6303-a-stopped-machine-is-no-queue.md)
+- [6304. A spent origin leaves](6304-a-spent-origin-leaves.md)
+- [6350. A queued browser listens, and does not keep asking](6350-listening-in-the-queue.md)
+- [6400. A manual of 30,000 words](6400-a-manual-of-thirty-thousand-words.md)
+- [6500. Dealing viewers to the machines that have time](6500-dealing-viewers-to-machines.md)
+- [6501. Slow streams were held too long](6501-slow-streams-were-held-too-long.md)
 
 <!-- End of the list. -->

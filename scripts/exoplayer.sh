@@ -6,6 +6,7 @@ set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
 out=$root/target/android
 exec java -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Drobolectric.offline=true -Drobolectric.dependency.dir="$out/tools/sdk" \
+    -Dhttp.agent='Dalvik/2.1.0 (Linux; U; Android 14)' \
     -Djna.library.path="$root/target/debug" -Daddress="$1" -Dseconds="$2" "${@:3}" \
     -cp "${CLASSES:-$out/classes.jar}:$out/screen.jar:$out/tools/lib/*:$out/tools/api/*" \
     org.junit.runner.JUnitCore Screen

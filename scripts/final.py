@@ -44,6 +44,12 @@ regions = {{ europe = 0.5, americas = 0.25, asia = 0.2, oceania = 0.05 }}
 """
 
 
+def browsers(count: int, scale: Scale) -> str:
+    """They load the page from the origin, so they come before it dies."""
+    keys = group("browsers", count, [20, 120], scale).replace('"cone"', '"none"')
+    return f'{keys}transport = "webrtc"\n' if count else ""
+
+
 def churn(kind: str) -> str:
     return f"""
 [[faults]]
@@ -67,9 +73,10 @@ share = {1 / trackers}
 """
 
 
-def scenario(crowd: int, kbps: int, seed: int, by_hand: bool) -> str:
+def scenario(crowd: int, kbps: int, seed: int, tabs: int, by_hand: bool) -> str:
     scale, trackers = SCALES[kbps], math.ceil(crowd / VIEWERS_PER_TRACKER)
     regulars = group("regulars", math.ceil(FULL_REGULARS * crowd / FULL_CROWD), [0, 25], scale)
+    audience = regulars + group("kickoff", crowd, [40, 130], scale) + browsers(tabs, scale)
     power = "" if by_hand else loss_of_power(trackers)
     return f"""# The final, for a crowd of {crowd:,} apps at {kbps} kbit/s.
 #
@@ -92,7 +99,7 @@ loss = 0.05
 jitter_ms = 10
 regions = ["europe", "americas", "asia", "oceania"]
 rtt_ms = [[30, 110, 200, 280], [110, 50, 170, 160], [200, 170, 70, 130], [280, 160, 130, 40]]
-{regulars}{group("kickoff", crowd, [40, 130], scale)}{churn("crash")}{churn("pause")}{churn("cut")}{power}
+{audience}{churn("crash")}{churn("pause")}{churn("cut")}{power}
 [[faults]]
 kind = "leave"
 during_s = [130, 250]
@@ -105,11 +112,12 @@ def main() -> None:
     parser.add_argument("viewers", type=int, help="how many join at kick-off")
     parser.add_argument("--kbps", type=int, choices=SCALES, default=500, help="the stream's bitrate")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--browsers", type=int, default=0, help="how many real Chromiums watch beside them")
     parser.add_argument("--by-hand", action="store_true", help="you will cut two machines' power yourself, at 130 s")
     options = parser.parse_args()
     if options.viewers < 1:
         parser.error("the crowd needs at least one viewer")
-    print(scenario(options.viewers, options.kbps, options.seed, options.by_hand), end="")
+    print(scenario(options.viewers, options.kbps, options.seed, options.browsers, options.by_hand), end="")
 
 
 main()

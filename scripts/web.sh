@@ -35,6 +35,7 @@ module() {
     [[ $3/done -nt $built.wasm && $3/done -nt scripts/web.sh && $3/done -nt $bindgen ]] && return
     # With the library's list of features, wasm-bindgen would use reference types.
     $wasm_opt -g --strip-target-features "$built.wasm" -o "$built.plain.wasm"
+    node web/mute-panics.js "$built.plain.wasm"
     "$bindgen" "$built.plain.wasm" "$3"
     # Its fallback address for the core is never used, but a site's bundler would look for the file.
     sed -i.bak 's/new URL(.*import\.meta\.url)/undefined/' "$3/core.js"

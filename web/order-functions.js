@@ -2,34 +2,12 @@
 // gzip looks back only 32 kB, so `wasm-opt --reorder-functions-by-name` then makes the download smaller. See journal 4853.
 
 import { appendFileSync, readFileSync } from "node:fs";
+import { bodiesOf, importCount } from "./wasm-file.js";
 
-const CODE_SECTION = 10;
 /** Two functions are as alike as the runs of this many bytes that they share. */
 const RUN_BYTES = 6;
 /** A run that more functions have than this says nothing of any two. */
 const COMMON = 40;
-
-/**
- * Each function's code.
- * @param {Buffer} module
- */
-function bodiesOf(module) {
-  let at = 8;
-  const number = () => {
-    let value = 0;
-    for (let scale = 1; ; scale *= 128) {
-      value += scale * (module[at] & 127);
-      if (module[at++] < 128) return value;
-    }
-  };
-  const sized = () => {
-    const length = number();
-    return module.subarray(at, (at += length));
-  };
-  while (module[at++] !== CODE_SECTION) sized();
-  number();
-  return Array.from({ length: number() }, sized);
-}
 
 /**
  * Goes from each function to the likest that is left.
@@ -68,9 +46,7 @@ const withLength = (bytes) => [...leb128(bytes.length), ...bytes];
 
 const path = process.argv[2];
 const module = readFileSync(path);
-const imported = WebAssembly.Module.imports(new WebAssembly.Module(module)).filter(
-  (it) => it.kind === "function",
-).length;
+const imported = importCount(module);
 const order = tour(bodiesOf(module));
 /** @type {number[][]} */
 const names = [];

@@ -22,7 +22,7 @@ SCTP_INIT = SCTP_HEADER + struct.pack(">BBHIIHHI", 1, 0, 20, 1, 1 << 20, 1, 1, 1
 # One whole message, whose first byte is that of a packet on a connection.
 SCTP_DATA = SCTP_HEADER + struct.pack(">BBHI8x4s", 0, 7, 20, 1, b"\x09")
 KEEPALIVE_S, PATIENCE_S = 1.5, 2
-# From the table of bounds in docs/reference/defences.md.
+# From the table of bounds in docs/security.md.
 MOST_UNUSED = 2_048
 NO_MTU_QUERY, SET_MTU = 0x1000, 17
 

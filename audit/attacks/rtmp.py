@@ -122,7 +122,7 @@ def rtmp_repeated_segments(target):
             try:
                 tcp.connect((target.origin[0], RTMP_PORT))
                 segment = repeated_segment(raw, tcp)
-                # A reply shows that the origin holds the connection. Half-open ones are the kernel's: see docs/reference/defences.md.
+                # A reply shows that the origin holds the connection. Half-open ones are the kernel's.
                 tcp.settimeout(1), tcp.sendall(HELLO), tcp.recv(1)
                 connections += 1
             except OSError:

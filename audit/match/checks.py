@@ -121,7 +121,7 @@ def screens_go_forward_and_are_never_late(record):
 
 
 def seldom_late_as_a_paused_browser_wakes(record):
-    """No code runs while a browser is stopped, so its old picture is there for an instant. See docs/reference/limits.md."""
+    """No code runs while a browser is stopped, so its old picture is there for an instant. See docs/limits.md."""
     faults, evidence = ages_on_screen(record, as_it_wakes=True)
     return none_of(faults if len(faults) > MOST_LATE_AT_WAKING else [], f"{len(faults)} late of {evidence}")
 

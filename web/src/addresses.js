@@ -1,5 +1,6 @@
 // This browser's public addresses. Most NATs leave a port as it is, and then one STUN exchange gives
-// the address of every connection. Behind any other, each connection must ask. See journal 5150.
+// the address of every connection. Behind any other, each connection must ask, unless peers turn out to see
+// yet other ports. See journals 5150 and 6250.
 
 import { describeLocally } from "./local-description.js";
 
@@ -24,9 +25,14 @@ export class Addresses {
   /** The hosts of all the public addresses that we have had. */
   known = new Set();
   /** Whether our NAT changes ports. */
-  asksEach = false;
+  changesPorts = false;
   /**
-   * What the last connection that asked was told, if its ports were kept.
+   * Whether any peer has seen a connection at the port that a server gave, once one has seen it at all.
+   * @type {boolean | undefined}
+   */
+  askingHelps;
+  /**
+   * What the last connection that asked was told.
    * @type {Gathered | undefined}
    */
   #model;
@@ -42,6 +48,18 @@ export class Addresses {
    */
   onAnswer;
 
+  /**
+   * Whether a new connection must ask. A symmetric NAT gives each peer another port, so there one answer
+   * is as good as any. It is still renewed, and that connection may show the verdict to be wrong.
+   */
+  get asksEach() {
+    return this.changesPorts && !(this.askingHelps === false && this.#isFresh);
+  }
+
+  get #isFresh() {
+    return performance.now() < this.#answeredAt + FRESH_MS;
+  }
+
   get doubtsServer() {
     return performance.now() < this.#doubtEnds;
   }
@@ -51,7 +69,7 @@ export class Addresses {
    * @param {RTCConfiguration} configuration With STUN servers.
    */
   async find(configuration) {
-    if (this.asksEach || performance.now() < this.#answeredAt + FRESH_MS) return;
+    if (this.changesPorts || this.#isFresh) return;
     if (!this.#finding) {
       const peer = (this.#finder = new RTCPeerConnection(configuration));
       // It is left to hear an answer that comes late, and closed before it would ask again.
@@ -73,7 +91,8 @@ export class Addresses {
   forget() {
     this.stop();
     this.known.clear();
-    [this.asksEach, this.#model, this.#answeredAt] = [false, undefined, -Infinity];
+    [this.changesPorts, this.#answeredAt] = [false, -Infinity];
+    this.askingHelps = this.#model = undefined;
   }
 
   /**
@@ -112,14 +131,16 @@ export class Addresses {
 
   /**
    * The public addresses of a connection: those that it was told, or else those that it must have.
+   * Where the port cannot be known, it offers another connection's, since the host alone opens some filters.
    * @param {Gathered} found
    */
   of(found) {
     const model = this.#model;
-    if (found.public.length > 0 || !model) return found.public;
+    if (found.public.length > 0 || !model || this.asksEach) return found.public;
     return model.public.flatMap((seen) => {
       const base = model.local.find(({ port }) => port === seen.port);
-      const own = found.local.find(({ priority }) => priority === base?.priority);
+      if (!base) return [seen];
+      const own = found.local.find(({ priority }) => priority === base.priority);
       return own ? [{ ...seen, port: own.port }] : [];
     });
   }
@@ -128,7 +149,9 @@ export class Addresses {
   #learn(found) {
     found.public.forEach(({ host }) => this.known.add(host));
     // A NAT that has changed one port is not trusted again for having kept another.
-    this.asksEach ||= !found.public.every((it) => found.local.some(({ port }) => port === it.port));
-    [this.#model, this.#answeredAt] = [this.asksEach ? undefined : found, performance.now()];
+    const isKept = (/** @type {Candidate} */ it) =>
+      found.local.some(({ port }) => port === it.port);
+    this.changesPorts ||= !found.public.every(isKept);
+    [this.#model, this.#answeredAt] = [found, performance.now()];
   }
 }

@@ -42,18 +42,19 @@ export class Connection {
     const { addresses, ice } = network;
     const peer = (this.#peer = create());
     this.#addChannel();
-    const asks = addresses.asksEach;
+    const { asksEach: asks, changesPorts } = addresses;
     const gathered = gathers && addresses.gather(peer, asks);
     this.#isParentsCard = card === "parent";
     const blamesNat = async () => {
       if (card === "child") return false;
       // No answer shows that a card's parent is still there, so its silence counts only with other grounds.
-      if (!gathers || this.#public.length > 0) return !card || asks;
+      if (!gathers || this.#public.length > 0) return !card || changesPorts;
       // It had no address, and the server may just have been slow to give one.
       await network.findAddresses();
       return addresses.known.size === 0;
     };
-    this.#ice = ice.watch(peer, () => this.#public, blamesNat);
+    // A port that is known to be wrong could only confirm what we think of our NAT.
+    this.#ice = ice.watch(peer, () => (changesPorts && !asks ? [] : this.#public), blamesNat);
     if (streams) await this.#addTracks(offer, streams);
     else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await describeLocally(peer);
@@ -65,7 +66,7 @@ export class Connection {
           `a=candidate:0 1 udp ${priority} ${host} ${port} typ srflx\r\n`,
       );
       const sdp = peer.localDescription.sdp + lines.join("");
-      this.#port.call("onDescribed", this.#id, sdp, asks);
+      this.#port.call("onDescribed", this.#id, sdp, changesPorts);
       this.#onDescribed(sdp);
     };
     Promise.resolve(gathered)

@@ -61,7 +61,7 @@ export class EarlyJoin {
     const descriptions = await Promise.all(cards.map((it) => it.described));
     if (this.isOver || !descriptions.every(Boolean) || !peers.mayConnect) return;
     const [join, nonce, sent, wall] = [random(), random(), performance.now(), Date.now()];
-    const decks = decksOf(descriptions, peers.addresses.asksEach);
+    const decks = decksOf(descriptions, peers.addresses.changesPorts);
     const reply = posts.send(...decks, `join ${join}`, `time ${nonce}`);
     this.request = { join, nonce, sent, wall, reply };
     const answers = answersIn((await reply) ?? new Uint8Array());

@@ -9,11 +9,12 @@ const NUDGE_S = 0.1;
 
 export class Holes {
   #video;
+  #seeker;
   /** Where the element last sought to, since it was emptied. */
   #sought = -Infinity;
 
-  constructor(video, signal) {
-    this.#video = video;
+  constructor(video, seeker, signal) {
+    [this.#video, this.#seeker] = [video, seeker];
     video.addEventListener("seeking", () => (this.#sought = video.currentTime), { signal });
     video.addEventListener("emptied", () => (this.#sought = -Infinity), { signal });
   }
@@ -31,10 +32,10 @@ export class Holes {
       currentTime < buffered.end(nth);
     if (next !== undefined && video.readyState < video.HAVE_FUTURE_DATA) {
       // It has stopped at a hole, or before the first frame.
-      video.currentTime = next;
+      this.#seeker.seek(next);
     } else if (isChromium() && !video.seeking && starts.some(isEntered)) {
       // Chromium plays the sound on across a hole in the picture, and does not look for the picture again.
-      video.currentTime = currentTime + NUDGE_S;
+      this.#seeker.seek(currentTime + NUDGE_S);
     }
   }
 }

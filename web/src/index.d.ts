@@ -289,7 +289,7 @@ export class Swarmcast {
   maxBitrate: number;
   /** Empty until the stream plays, and for MPEG-TS that the origin carries byte for byte. */
   readonly audioTracks: AudioTrack[];
-  /** The id of the one to play. A change is heard after the next keyframe, once the buffer has run through. */
+  /** The id of the one to play. A change is heard after the next keyframe, once the buffer has run through. If the tracks change places, it follows its language. */
   audioTrack: number;
   /** A track of CEA-608 appears with its first caption. */
   readonly textTracks: CaptionTrack[];

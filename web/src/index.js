@@ -40,8 +40,8 @@ export class Swarmcast {
   #maxBitrate;
   /** The last `shownSize` that was known. */
   #screen;
+  /** While there is a session, that has the truth of these two. */
   #audioTrack;
-  /** While there is a session, that has the truth. */
   #textTrack;
   #diagnostics;
   #media;
@@ -176,11 +176,12 @@ export class Swarmcast {
   }
 
   get audioTrack() {
-    return this.#audioTrack ?? 0;
+    return this.#session?.audio.id ?? this.#audioTrack ?? 0;
   }
 
   set audioTrack(id) {
     this.#audioTrack = id;
+    this.#session?.audio.choose(id ?? 0);
     this.#configure();
   }
 
@@ -240,7 +241,7 @@ export class Swarmcast {
 
   #restart() {
     if (this.#isDestroyed) throw new Error("this player has been destroyed");
-    this.#textTrack = this.textTrack;
+    [this.#audioTrack, this.#textTrack] = [this.audioTrack, this.textTrack];
     this.#viewing?.abort();
     this.#session = undefined;
     if (!this.#media || this.#link === undefined) {
@@ -294,6 +295,7 @@ export class Swarmcast {
       return this.#onBrowserFault(error);
     }
     this.textTrack = this.#textTrack;
+    this.#session.audio.choose(this.#audioTrack);
     this.#configure();
     navigator.connection?.addEventListener?.("change", () => this.#configure(), { signal });
     const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
@@ -324,7 +326,6 @@ export class Swarmcast {
       maxUpload: savesData || this.#peers !== "share" ? 0 : this.#maxUpload,
       pinned: this.#pinnedLevel,
       ceiling: { bitrate: this.#maxBitrate, screen: this.#screen },
-      audioTrack: this.audioTrack,
       diagnostics: this.#diagnostics.level,
     });
   }

@@ -24,7 +24,10 @@ export class Peers {
   /** @type {Map<number, Connection>} */
   connections = new Map();
   addresses = new Addresses();
-  ice = new IceObserver((/** @type {string} */ event) => this.port.call("onPathEvent", event));
+  ice = new IceObserver((/** @type {string} */ event) => {
+    if (event.endsWith("mapping")) this.addresses.askingHelps ||= event === "same-mapping";
+    this.port.call("onPathEvent", event);
+  });
   /**
    * The site's own STUN servers, if it has named any.
    * @type {string[] | undefined}

@@ -1,5 +1,6 @@
 // `node older-engine.js BINDING PYTHON`: one more Qt WebEngine, such as a PySide from PyPI.
-// Those have no H.264, so the stream is VP9. docs/contributor/browsers.md says which Chromium each has.
+// Those have no H.264, so the stream is VP9. Run it after `make browser-rig`, under `unshare --map-root-user --net`.
+// On Python 3.7, PySide2 5.11.2 has Chromium 65, 5.12.6 has 69, and 5.14.2.3 has 77. On 3.9, PySide6 6.3.2 has 94.
 
 import assert from "node:assert/strict";
 import { existsSync, writeFileSync } from "node:fs";

@@ -56,10 +56,11 @@ test("a tab with no path is told so, harms nobody, and plays once a full cone co
 
 /** Runs in the page. Counts the connections that ask for STUN, and keeps the addresses of each peer. */
 function noteConnections() {
-  Object.assign(window, { askers: 0, told: [] });
+  Object.assign(window, { made: 0, askers: 0, told: [] });
   window.RTCPeerConnection = class extends RTCPeerConnection {
     constructor(options) {
       super(options);
+      window.made += 1;
       window.askers += options.iceServers.length;
     }
 
@@ -90,6 +91,21 @@ test("one connection asks for STUN, and the others offer an address in each vers
   assert.deepEqual([first.askers, second.askers], [1, 1]);
   const offered = first.told.find((it) => it.includes("11.4.0.2"));
   assert.equal(new Set(offered?.map((it) => it.includes(":"))).size, 2, `${first.told}`);
+});
+
+test("a tab that finds its NAT to be symmetric stops asking, and can still be reached", async (t) => {
+  const { internet, url, visit } = await narrowBroadcast(t, 0);
+  const first = await visit("full cone");
+  await expectMotion(first);
+  const profile = await newProfile(await launch(await internet.home("symmetric", { ipv6: true })));
+  await profile.addInitScript(noteConnections);
+  const phone = await open(profile, url);
+  await expectToKeepPlaying(phone);
+  const { askers, made } = await phone.evaluate("({ askers, made })");
+  await first.close();
+  await expectToKeepPlaying(await visit("symmetric", { ipv6: true }));
+  const later = await phone.evaluate("({ askers, made })");
+  assert(later.made - made > later.askers - askers, JSON.stringify([askers, made, later]));
 });
 
 test("tabs whose NATs change ports link to each other, since each connection then asks", async (t) => {

@@ -1,6 +1,6 @@
 // A browser cannot black picture-in-picture out, and lets its user open that window though the page forbids it.
 // Chromium stands in for one: it loses the twin's interface, and ignores the page's ban and its closing.
-// The site's own script then holds the page's thread for 16 s. The window may keep its picture meanwhile, as docs/reference/limits.md says.
+// The site's own script then holds the page's thread for 16 s. The window may keep its picture meanwhile, as docs/limits.md says.
 // But once the script runs again, the player must close it. Needs Xvfb. Control: with no such window, the picture goes during the hold.
 import { LIBRARY, Origin, clip, desktop, finish, framesOf, site, sleep } from "./rig.mjs";
 

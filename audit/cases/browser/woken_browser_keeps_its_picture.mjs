@@ -1,5 +1,5 @@
 // A browser is stopped for 12 s, as in a laptop's sleep, and the stream with it. The screen holds its last picture
-// until the page runs again, which docs/reference/limits.md allows. Half a second after that, it must be gone. Needs Xvfb.
+// until the page runs again, which docs/limits.md allows. Half a second after that, it must be gone. Needs Xvfb.
 // Control: the stream stops for as long, and the browser runs on.
 import { LIBRARY, Origin, clip, desktop, finish, framesOf, sh, site, sleep } from "./rig.mjs";
 

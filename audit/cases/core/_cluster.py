@@ -444,7 +444,11 @@ class Cluster:
             sp.Popen(["timeout", str(seconds), "sh", "-c", "while :; do :; done"], start_new_session=True)
 
     def active(self):
-        """The origin that last wrote to its log."""
+        """The origin that says that it broadcasts. If both do, as when one is dead, the last to write to its log."""
+
+        def says_so(node):
+            said = self.said(node)
+            return said.rfind("This origin is now broadcasting") > said.rfind("this origin is standing by")
 
         def written(node):
             return max(
@@ -452,7 +456,7 @@ class Cluster:
                 default=0,
             )
 
-        return max(self.of("origin"), key=written)
+        return max(self.of("origin"), key=lambda node: (says_so(node), written(node)))
 
     def passive(self):
         return next((it for it in self.of("origin") if it is not self.active()), None)

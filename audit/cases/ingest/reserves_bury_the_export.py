@@ -1,6 +1,6 @@
 """A backup encoder is in reserve throughout. With no hole in the recording, an export must be one file, and `--off-air`
 must give all of the backup. If the encoder on air drops a second of pictures, the backup's must be in a short file
-beside it (recording.md, "Video beside a hole").
+beside it (recording.md, "Encoders that are not on air").
 """
 
 import glob

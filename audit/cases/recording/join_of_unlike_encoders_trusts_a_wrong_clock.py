@@ -1,5 +1,5 @@
 """Two unlike encoders of a moving scene. The standby's clock is 50 s slow, and the folders have about 30 s in common.
-The origin's file must come first, and no file may repeat video (recording.md, "Joining two origins' folders").
+The origin's file must come first, and no file may repeat video (recording.md, "Exporting").
 Control: the clocks agree."""
 
 import glob

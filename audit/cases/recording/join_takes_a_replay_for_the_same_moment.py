@@ -1,6 +1,6 @@
 """The origin dies at 20 s, and the standby's input begins at 22 s, so their folders have no moment in common. Something
 from before is shown or heard again at 28 s: an action replay, or only a jingle. `export` takes that for the same
-moment, and leaves out all that the standby has before it (recording.md, "Joining two origins' folders").
+moment, and leaves out all that the standby has before it (recording.md, "Exporting").
 
 Control: nothing comes twice.
 """

@@ -1,6 +1,6 @@
 """One encoder feeds two origins. The first has the match only in its log, since its disk is full. The standby has saved
 it but for a gap, and its feed is later, or its clock is wrong. The join fills the gap from the log, but places that by
-the clocks, and so drops pictures that both have (recording.md, "Joining two origins' folders").
+the clocks, and so drops pictures that both have (recording.md, "Exporting").
 
 Control: the same with room on the first's disk.
 """

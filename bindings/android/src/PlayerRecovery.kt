@@ -6,7 +6,7 @@ import androidx.media3.common.Player
 
 /**
  * Prepares [player] again at the live edge after a failed load, while [isWanted]. [SwarmcastPlayback] has one.
- * Add one yourself, as a listener, to a player of an origin's own HLS, which would otherwise stop at half-time.
+ * Add one yourself, as a listener, to a player of an origin's own HLS, which would otherwise stop when it is refused.
  */
 class PlayerRecovery @JvmOverloads constructor(
     private val player: Player,

@@ -18,6 +18,8 @@ mod own_name;
 mod relay;
 mod report;
 mod reporter;
+#[cfg(test)]
+mod samples;
 mod serve;
 mod survivor;
 mod ticket;

@@ -19,7 +19,7 @@ Examples:
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The --data folder of an origin or of `serve`, or one stream's folder in that. Add a copy of the standby's, if that has broadcast too
+    /// The --data folder of an origin or of `serve`, or one stream's folder in that. Either of a pair has both servers' parts. Add a copy of the other's if they have been apart
     #[arg(value_name = "DIR", required = true)]
     folders: Vec<PathBuf>,
     #[command(flatten)]
@@ -52,13 +52,7 @@ pub fn run(args: &Args) -> Result<()> {
         );
     }
     let bills = Vec::from_iter(found.into_iter().flatten());
-    let mut matches = match folders.len() {
-        1 => bills
-            .iter()
-            .map(|(_, it)| Match { summary: it.summary, path: it.path.clone() })
-            .collect(),
-        _ => join(&bills, &folders)?,
-    };
+    let mut matches = join(&bills, &folders)?;
     let is_whole_server = folders.iter().any(|it| it.join("streams").is_dir());
     let logged = args.logs.apply(more_logs, &mut matches, is_whole_server)?;
     let matches = Vec::from_iter(matches.into_iter().map(|it| it.summary));
@@ -74,7 +68,7 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(io::stdout().write_all(write(&matches, prices, logged).as_bytes())?)
 }
 
-/// The total of each match in the `bills` of several `folders`. A part counts once, however many have it.
+/// The total of each match in the `bills` of these `folders`. A part counts once, however many have it.
 fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Match>> {
     let mut matches = BTreeMap::<_, (Parts, Vec<Summary>)>::new();
     for (key, bill) in bills {

@@ -80,6 +80,7 @@ pub(super) fn with_past(past: &Timeline, live: &Timeline) -> Timeline {
         }
         Some(Piece {
             numbers,
+            idle: next.idle,
             breaks: (piece.breaks + breaks).checked_sub(last.breaks)?,
             ..piece.clone()
         })

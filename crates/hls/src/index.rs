@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use swarmcast_media::hls::Description;
 use swarmcast_proto::MAX_RENDITIONS;
+use swarmcast_proto::wire::HlsIdle;
 
+use super::idle;
 use super::languages::Languages;
+use super::look::Look;
 use super::names::{Content, Track};
 use super::pieces::{Piece, TARGETS, longest};
 
@@ -30,19 +33,27 @@ pub(super) struct Heading {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Tag {
     pub track: Track,
+    look: Look,
     pub number: u64,
     mark: u64,
 }
 
 impl Tag {
-    fn of(piece: &Piece, track: Track) -> Self {
+    fn of(piece: &Piece, track: Track, look: Look) -> Self {
         let cues = if track.is_subtitles() { piece.all_cues().0 } else { 0 };
-        Self { track, number: piece.number(), mark: piece.mark() ^ u64::from(cues) }
+        let fillers = if look == Look::Filled { piece.idle.fillers } else { 0 };
+        let mark = piece.mark() ^ u64::from(cues) ^ u64::from(fillers) << 32;
+        Self { track, look, number: piece.number(), mark }
     }
 
-    pub fn parse(text: &str, track: Track) -> Option<Self> {
+    pub fn parse(text: &str, track: Track, look: Look) -> Option<Self> {
         let (number, mark) = text.trim_matches('"').split_once('~')?;
-        Some(Self { track, number: number.parse::<u32>().ok()?.into(), mark: mark.parse().ok()? })
+        Some(Self {
+            track,
+            look,
+            number: number.parse::<u32>().ok()?.into(),
+            mark: mark.parse().ok()?,
+        })
     }
 
     pub fn rendition(self) -> usize {
@@ -82,10 +93,20 @@ impl Timeline {
     }
 
     fn is_whole(&self, segment: Range<usize>, target: usize) -> bool {
+        segment.end < self.pieces.len() || self.needs_no_next(segment, target)
+    }
+
+    /// Whether it is known to be whole before the next piece is cut.
+    fn needs_no_next(&self, segment: Range<usize>, target: usize) -> bool {
         target == 0
-            || segment.end < self.pieces.len()
             || !self.pieces[segment.end - 1].is_continued
             || self.duration_of(segment).as_secs() >= TARGETS[target]
+    }
+
+    /// How many fillers had been counted when a `segment` became whole.
+    pub fn fillers_before(&self, segment: Range<usize>, target: usize) -> u32 {
+        let end = segment.end;
+        self.pieces[end - usize::from(self.needs_no_next(segment, target))].idle.fillers
     }
 
     /// The whole segments for a `target`, newest first.
@@ -139,17 +160,19 @@ impl Timeline {
     /// Lists `piece` next.
     pub fn append(&mut self, mut piece: Piece) {
         self.place_next(&mut piece);
+        piece.idle = self.pieces.back().map_or(piece.idle, |it| idle::latest(it.idle, piece.idle));
         self.pieces.push_back(piece);
     }
 
-    /// That of the playlists of this `track`.
-    pub fn tag(&self, track: Track) -> Option<Tag> {
-        self.pieces.back().map(|it| Tag::of(it, track))
+    /// That of the playlists of this `track` and `look`.
+    pub fn tag(&self, track: Track, look: Look) -> Option<Tag> {
+        self.pieces.back().map(|it| Tag::of(it, track, look))
     }
 
     /// Whether it has other segments than a cache has `had` under the same number, or before that.
     pub fn contradicts(&self, had: Tag) -> bool {
-        self.place_of(had.number).is_some_and(|it| Tag::of(&self.pieces[it], had.track) != had)
+        self.place_of(had.number)
+            .is_some_and(|it| Tag::of(&self.pieces[it], had.track, had.look) != had)
     }
 
     /// The same, or it has yet to reach that number.
@@ -186,6 +209,11 @@ pub(super) struct Index {
 impl Index {
     pub fn end(&self) -> Duration {
         self.timelines.iter().map(Timeline::end).max().unwrap_or_default()
+    }
+
+    /// As of the last piece of any rendition.
+    pub fn idle(&self) -> Option<HlsIdle> {
+        self.timelines.iter().filter_map(|it| Some(it.pieces.back()?.idle)).reduce(idle::latest)
     }
 
     /// Of any rendition, or 0.

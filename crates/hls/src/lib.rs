@@ -11,12 +11,13 @@ mod admission;
 mod authority;
 mod cutter;
 mod edition;
-mod first_looks;
+mod idle;
 mod index;
 mod languages;
 mod lessor;
 mod listing;
 mod live;
+mod look;
 mod low_latency;
 mod master;
 mod names;
@@ -43,12 +44,13 @@ mod story;
 #[cfg(test)]
 mod tests;
 mod tracks;
+mod waiting_room;
 mod witness;
 mod writer;
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hyper::StatusCode;
@@ -61,9 +63,9 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::admission::Caller;
 pub use self::admission::{AdmissionSecret, HlsAdmission};
 pub use self::authority::HlsAuthority;
-use self::first_looks::{FirstLooks, Look, WITHHELD_SEGMENTS};
 use self::index::Tag;
 use self::lessor::{Lessor, Question};
+use self::look::{FirstLooks, Look};
 use self::low_latency::LowLatency;
 use self::names::{Content, File, Secret, SegmentName, SegmentPath};
 use self::numbering::PLACEHOLDERS;
@@ -75,6 +77,7 @@ pub use self::request::Request;
 use self::segments::{Recipe, Segments};
 pub use self::signpost::Signpost;
 use self::state::State;
+use self::waiting_room::WaitingRoom;
 use swarmcast_http::Response;
 use swarmcast_http::refusal::{NEVER_KEEP, refusal};
 use swarmcast_http::slow_work::once;
@@ -108,8 +111,18 @@ struct Shared {
     segments: Segments,
     admission: HlsAdmission,
     lessor: Lessor,
+    waiting_room: WaitingRoom,
     /// A paid stream has none.
     low_latency: Option<LowLatency>,
+}
+
+/// Completes once new video has come for long enough that a newcomer would begin in it, or the stream is removed.
+async fn until_players_can_start(stream: Weak<Shared>) {
+    let (began, step) = (clock::now(), Duration::from_millis(250));
+    while stream.upgrade().is_some_and(|it| !it.state.standing.lock().has_had_video_since(began)) {
+        sleep(step).await;
+    }
+    sleep(Duration::from_secs(3 * TARGETS[0])).await;
 }
 
 impl Hls {
@@ -141,6 +154,7 @@ impl Hls {
             first_looks: Mutex::default(),
             playlists: Playlists::default(),
             segments: Segments::default(),
+            waiting_room: WaitingRoom::default(),
             low_latency: (!link.paid).then(LowLatency::default),
         }))
     }
@@ -198,12 +212,20 @@ impl Hls {
 
     async fn other(&self, folder: &str, request: &Request<'_>) -> Result<Response, Refusal> {
         let (shared, &Request { uri, caller, .. }) = (&self.0, request);
+        let off_air = Refusal::from(PlayerRefusal::OffAir);
         if uri.path() == Self::MASTER || folder.starts_with('p') {
             let target = uri.path_and_query().ok_or(Refusal::NOT_FOUND)?.to_string();
-            return match self.refer(request, &target).await {
+            let answer = match self.refer(request, &target).await {
                 Some(referral) => referral,
                 None => self.decide(Question { target, caller }).await.ok_or(Refusal::NOT_FOUND),
-            };
+            }?;
+            let is_early = !caller.is_after_end && off_air.is_in(&answer);
+            let waits = is_early && request.is_exoplayers;
+            return Ok(if waits { reply::redirect(waiting_room::FILE) } else { answer });
+        }
+        if uri.path().strip_prefix(Self::PREFIX) == Some(waiting_room::FILE) {
+            let is_over = until_players_can_start(Arc::downgrade(shared));
+            return shared.waiting_room.enter(caller.address, is_over).ok_or(off_air);
         }
         match &shared.low_latency {
             Some(_) if request.needs_lease && uri.path() == Self::PLAYLIST => {
@@ -313,26 +335,30 @@ impl Hls {
         if !is_shared && let Some(referral) = self.admit(folder, file, request).await? {
             return Ok(referral);
         }
-        let is_first = if is_shared {
-            request.uri.query() == Some("first")
-        } else {
-            self.is_first_look(request)
+        let look = match file {
+            File::Master { .. } => Look::Plain,
+            _ if is_shared => Look::named(request.uri.query()),
+            _ if self.is_first_look(request) => Look::First,
+            _ if request.is_undated => Look::Undated,
+            _ if request.is_exoplayers => Look::Filled,
+            _ => Look::Plain,
         };
-        let is_undated = request.is_undated || (is_shared && request.uri.query().is_some());
+        let is_replay = matches!(file, File::Playlist { is_replay: true, .. });
+        let look = if is_replay && look == Look::Filled { Look::Plain } else { look };
         let has_other_origin = self.0.pair.is_some() && request.caller.is_edge;
         let mut wish = Wish {
             file,
-            look: Look { withheld: if is_first { WITHHELD_SEGMENTS } else { 0 }, is_undated },
+            look,
             patience: HOLD,
             is_shared,
             had: None,
             is_after_end: request.caller.is_after_end,
             has_other_origin,
         };
-        if let File::Playlist { track, is_replay, .. } = file {
+        if let File::Playlist { track, .. } = file {
             wish.patience =
                 if is_shared && has_other_origin && !is_replay { SHORT_HOLD } else { HOLD };
-            wish.had = request.cached_tag.and_then(|it| Tag::parse(it, track));
+            wish.had = request.cached_tag.and_then(|it| Tag::parse(it, track, look));
             state.standing.lock().has_players |= !is_replay;
         }
         let answer = self.0.playlists.get(state, wish).await;

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use swarmcast_proto::MAX_RENDITIONS;
-use swarmcast_proto::wire::HlsStandIns;
+use swarmcast_proto::wire::{HlsIdle, HlsStandIns};
 
+use super::idle;
 use super::index::{Index, Timeline};
-use super::pieces::{Piece, TARGETS};
+use super::pieces::{NUMBERED_SINCE, Piece, TARGETS};
 
-/// Fresh numbers are the seconds since this, the start of 2020, times [`PIECES_PER_SECOND`].
-/// So they rise even if the log is lost, and fit in 31 bits until 2042.
-const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
+/// Fresh numbers are the seconds since [`NUMBERED_SINCE`] times this. So they rise even if the log is lost,
+/// and fit in 31 bits until 2042.
 const PIECES_PER_SECOND: u64 = 3;
 /// Renditions may be a few pieces apart.
 const MARGIN: u64 = 6;
@@ -18,6 +18,8 @@ const MARGIN: u64 = 6;
 pub(super) const PLACEHOLDERS: u64 = 3;
 /// Renditions date the same keyframe within this much.
 const SAME_DATE: Duration = Duration::from_millis(350);
+/// A term whose first piece is cut within so many seconds of the last has followed a death, and not a break.
+const TAKEOVER_S: u32 = 10;
 /// The longest gap in one rendition that another's pieces fill.
 const REMEMBERED: Duration = Duration::from_secs(3_600);
 
@@ -58,6 +60,8 @@ pub(super) struct Numbering {
     pub last_break: Duration,
     /// Players may have had numbers that the first pieces will not follow.
     pub has_players: bool,
+    /// The next piece may be one that the other origin listed just before it was replaced, with no fillers before it.
+    pub may_be_listed: bool,
 }
 
 impl Numbering {
@@ -82,8 +86,8 @@ impl Numbering {
         }
     }
 
-    /// Dates and numbers a `piece` that has just been cut. Its own date counts only after a break.
-    pub fn add(&mut self, mut piece: Piece) -> Piece {
+    /// Dates and numbers a `piece` that is cut `now`. Its own date counts only after a break.
+    pub fn add(&mut self, mut piece: Piece, now: Duration) -> Piece {
         let rendition = piece.rendition();
         let last = self.timeline(rendition).pieces.back();
         let previous = last.map(Piece::mark);
@@ -95,10 +99,12 @@ impl Numbering {
             .map(|it| HlsStandIns { rendition: it.epoch.rendition, last: it.number() as u32 });
         stand_ins.into_iter().for_each(|it| self.index.timelines[rendition].append(it));
         piece.follows_break |= self.lacks_break(&piece);
+        piece.date = self.shared_date(&piece);
         if self.timeline(rendition).place_next(&mut piece).is_none() {
             piece.date = piece.date.max(self.least_date);
             (piece.numbers, piece.breaks) = self.first_numbers(&piece);
         }
+        piece.idle = self.idle_before(&piece, now);
         piece.sign(previous.unwrap_or(0), previous.is_none() && self.has_players, named);
         let own = &mut self.index.timelines[rendition];
         own.pieces.push_back(piece.clone());
@@ -106,6 +112,31 @@ impl Numbering {
             own.pieces.pop_front();
         }
         piece
+    }
+
+    /// The date that another rendition has given to the same keyframe, or else its own. Players change rendition
+    /// by date, and GStreamer passes over a segment that is dated a millisecond early. See journal 6150.
+    fn shared_date(&self, piece: &Piece) -> Duration {
+        let others = (0..MAX_RENDITIONS).filter(|&it| it != piece.rendition());
+        let is_near = |it: &&Piece| it.date + SAME_DATE > piece.date;
+        let near = others.flat_map(|it| self.timeline(it).pieces.iter().rev().take_while(is_near));
+        let nearest = near.map(|it| it.date).min_by_key(|it| it.abs_diff(piece.date));
+        nearest.filter(|it| it.abs_diff(piece.date) < SAME_DATE).unwrap_or(piece.date)
+    }
+
+    fn idle_before(&mut self, piece: &Piece, now: Duration) -> HlsIdle {
+        let (cut_s, may_be_listed) = (idle::seconds(now), std::mem::take(&mut self.may_be_listed));
+        let Some(last) = self.index.idle() else { return HlsIdle { cut_s, ..HlsIdle::default() } };
+        let leap_s = piece.date.saturating_sub(self.index.end()).as_secs() as u32;
+        let own = self.timeline(piece.rendition()).pieces.back().filter(|_| !piece.follows_break);
+        HlsIdle {
+            cut_s,
+            fillers: match may_be_listed && cut_s < last.cut_s + TAKEOVER_S {
+                true => last.fillers,
+                false => idle::fillers_before_next(last, now),
+            },
+            skipped_s: own.map_or(last.skipped_s + leap_s, |it| it.idle.skipped_s),
+        }
     }
 
     /// The timeline that goes furthest.

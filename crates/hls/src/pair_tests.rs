@@ -90,7 +90,7 @@ fn open_hls(folder: &Path, copy: PastWatch) -> Hls {
     hls
 }
 
-fn run<T>(work: impl Future<Output = T>) -> T {
+pub(super) fn run<T>(work: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(work)
 }
 
@@ -102,6 +102,7 @@ fn from_nginx(uri: &hyper::Uri) -> Request<'_> {
         takes_gzip: false,
         is_chromiums: false,
         is_undated: false,
+        is_exoplayers: false,
         takes_backup: false,
         needs_lease: true,
         is_from_plain_cache: false,
@@ -259,7 +260,7 @@ impl Origin {
     fn listed_plainly_in(&self, file: &str) -> Listed {
         let wish = Wish {
             file: file.parse().unwrap(),
-            look: Look { withheld: 0, is_undated: false },
+            look: Look::Plain,
             patience: Duration::ZERO,
             is_shared: false,
             had: None,
@@ -560,6 +561,25 @@ fn a_lone_origin_on_its_own_disk_goes_on_with_its_numbers() {
 }
 
 #[test]
+fn an_old_runs_last_pictures_are_not_listed_after_a_jump_that_a_cache_has_caused() {
+    let first = first_origin(0..73);
+    let mut again = Origin::on_disk(&first.logged, 1);
+    let last = *first.listed().keys().max().unwrap() as u64;
+    let had = Tag::parse(&format!("{}~1", last + 100), MUXED, Look::Plain).unwrap();
+    {
+        let mut standing = again.hls.0.state.standing.lock();
+        standing.witnessed = Some(last);
+        standing.note_conflict(clock::now() - TimeDelta::secs(2), had);
+        standing.note_conflict(clock::now(), had);
+    }
+    again.send(140..190);
+    let listed = again.listed();
+    let videos = listed.values().filter(|it| !it.2.contains(playlist::PLACEHOLDER_FOLDER));
+    let film = Vec::from_iter(videos.flat_map(|it| again.pictures_in(&it.2)));
+    assert_eq!(film, Vec::from_iter(140..180));
+}
+
+#[test]
 fn the_last_playlist_has_every_picture_whoever_ends_it() {
     let mut first = first_origin(0..73);
     let mut second = Origin::on_disk(&first.logged, 1);
@@ -590,7 +610,10 @@ fn an_origin_that_missed_the_last_segments_leaves_the_end_to_the_other_for_a_whi
     );
     let mut standing = second.hls.0.state.standing.lock();
     let mut is_overdue = |tag| {
-        standing.note_conflict(clock::now() + TimeDelta::secs(12), Tag::parse(tag, MUXED).unwrap())
+        standing.note_conflict(
+            clock::now() + TimeDelta::secs(12),
+            Tag::parse(tag, MUXED, Look::Plain).unwrap(),
+        )
     };
     assert!(is_overdue(&theirs));
     assert!(!is_overdue("1~1"), "a later end has its own while");

@@ -5,7 +5,7 @@ use std::num::Wrapping;
 use std::ops::Range;
 use std::time::Duration;
 
-use swarmcast_proto::wire::{HlsCut, HlsStandIns};
+use swarmcast_proto::wire::{HlsCut, HlsIdle, HlsStandIns};
 use swarmcast_proto::{Epoch, GenerationId, MAX_RENDITIONS, TimeDelta};
 
 use crate::log::Index;
@@ -17,6 +17,8 @@ pub(super) const TARGETS: [u64; 5] = [2, 3, 4, 6, 10];
 const ROUNDING: Duration = Duration::from_millis(499);
 /// A piece that needs more generations than this, about 150 MB, is of a stream whose keyframes have stopped.
 pub(super) const MOST_GENERATIONS: u32 = 4_096;
+/// The start of 2020, from which signed seconds are counted.
+pub(super) const NUMBERED_SINCE: Duration = Duration::from_secs(1_577_836_800);
 
 /// The longest segment for the target at this place in [`TARGETS`].
 pub(super) fn longest(target: usize) -> Duration {
@@ -62,6 +64,7 @@ pub(super) struct Piece {
     pub breaks: u64,
     /// The number of its segment in the playlist that it is in, for each of the [`TARGETS`].
     pub numbers: [u64; TARGETS.len()],
+    pub idle: HlsIdle,
     /// Its timestamps do not go on from those of the generation before it.
     pub follows_break: bool,
     /// Its run stopped with it, perhaps within a picture.
@@ -158,6 +161,7 @@ impl Piece {
             tracks: self.tracks,
             cues: self.cues.0,
             earlier_cues: self.earlier_cues.0,
+            idle: self.idle,
         }
     }
 
@@ -179,6 +183,7 @@ impl Piece {
             is_continued: cut.is_continued,
             breaks: cut.breaks.into(),
             numbers: cut.numbers.first_chunk()?.map(u64::from),
+            idle: cut.idle,
             follows_break: cut.follows_break,
             is_cut_short: cut.is_cut_short,
             ..Self::default()

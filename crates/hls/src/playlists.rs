@@ -7,12 +7,14 @@ use std::time::Duration;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use swarmcast_proto::PlayerRefusal;
+use swarmcast_proto::wire::HlsIdle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::edition::{self, Opening};
-use super::first_looks::Look;
+use super::idle;
 use super::index::{Index, Tag};
 use super::listing::{Listing, Listings};
+use super::look::Look;
 use super::master;
 use super::names::File;
 use super::numbering::PLACEHOLDERS;
@@ -47,8 +49,8 @@ pub(super) struct Wish {
     pub has_other_origin: bool,
 }
 
-/// The revisions of the listing and of the story that a playlist was written from.
-type Version = (super::listing::Basis, u64);
+/// The revisions of the listing and of the story that a playlist was written from, and its fillers.
+type Version = (super::listing::Basis, u64, u32);
 /// Players who have the same of these are given the same text.
 type Variant = (File, Look, Opening);
 
@@ -99,7 +101,7 @@ impl Playlists {
                 (rewind.archive().past() != Past::Behind).then_some(()).ok_or(Wait::Behind)?;
                 let story = self.replays.current(None, listing.clone(), rewind.archive());
                 let story = story.await.ok_or(Wait::Busy)?;
-                self.keep(wish, Opening::Live, (Default::default(), story.revision), || {
+                self.keep(wish, Opening::Live, (Default::default(), story.revision, 0), || {
                     write(&story.index, state, wish, Opening::Live, Default::default())
                 })
             }
@@ -157,12 +159,13 @@ impl Playlists {
                 let rendition = usize::from(track.rendition);
                 let opening = edition::opening(edition, edition_of(rendition), &live[rendition]);
                 let file = File::Playlist { track, target, is_replay: false, edition: 0 };
-                (opening, live[rendition].tag(track), Wish { file, ..wish })
+                (opening, live[rendition].tag(track, wish.look), Wish { file, ..wish })
             }
             _ => (Opening::Past, None, wish),
         };
         let past_revision = if opening == Opening::Past { past.revision } else { 0 };
-        let playlist = self.keep(wish, opening, (listing.basis, past_revision), || {
+        let fillers = fillers_due(&listing.index, state, wish.look);
+        let playlist = self.keep(wish, opening, (listing.basis, past_revision, fillers), || {
             if past_revision == 0 {
                 return write(
                     &listing.index,
@@ -188,7 +191,7 @@ impl Playlists {
     ) -> Result<Playlist, Wait> {
         let (mut written, key) = (self.written.lock(), (wish.file, wish.look, opening));
         if written.get(&key).is_none_or(|(its, _)| *its != version) {
-            let playlist = Playlist::new(wish.look.at(write()?));
+            let playlist = Playlist::new(write()?);
             if written.len() >= MOST_PLAYLISTS {
                 written.clear();
             }
@@ -263,7 +266,7 @@ fn check_numbers(
         form_of(&listing.index, state, wish, Opening::AfterJump),
     ) {
         (Some(jump), Some(form)) if is_last_try && !wish.is_shared => {
-            Ok(Some(Playlist::new(wish.look.at(playlist::placeholders(PLACEHOLDERS, jump, form)))))
+            Ok(Some(Playlist::new(playlist::placeholders(PLACEHOLDERS, jump, form).finish(false))))
         }
         (Some(_), _) => Err(Wait::Video),
         // If video comes meanwhile, the numbers jump. In a break, an error would end the player. See journal 3902.
@@ -279,6 +282,14 @@ fn check_numbers(
     }
 }
 
+/// How many a playlist of this `look` is to have had by now.
+fn fillers_due(index: &Index, state: &State, look: Look) -> u32 {
+    index.idle().filter(|_| look == Look::Filled).map_or(0, |last| {
+        let cut_s = last.cut_s.max(state.standing.lock().last_cut_s);
+        idle::fillers_due(HlsIdle { cut_s, ..last }, clock::wall())
+    })
+}
+
 /// `None` unless a media playlist is wanted.
 fn form_of(index: &Index, state: &State, wish: Wish, opening: Opening) -> Option<Form> {
     let File::Playlist { track, target, .. } = wish.file else { return None };
@@ -288,7 +299,8 @@ fn form_of(index: &Index, state: &State, wish: Wish, opening: Opening) -> Option
         window: index.window,
         is_replay: index.is_replay,
         is_paid: state.is_paid,
-        withheld: wish.look.withheld,
+        look: wish.look,
+        fillers: 0,
         follows_jump: opening == Opening::AfterJump,
     })
 }
@@ -305,7 +317,7 @@ fn write(
         (_, Some(form)) if index.may_have(form.track.content) => playlist::write(
             &index.timelines[usize::from(form.track.rendition)],
             &state.secret,
-            form,
+            Form { fillers: fillers_due(index, state, wish.look), ..form },
         ),
         _ => return Err(Wait::Never(Refusal::NOT_FOUND)),
     };

@@ -8,12 +8,13 @@ use flate2::write::GzEncoder;
 use hyper::StatusCode;
 use hyper::body::Bytes;
 use hyper::header::{self, HeaderName};
+use swarmcast_media::hls::MediaPlaylist;
 use swarmcast_proto::edge::Server;
 use swarmcast_proto::wire::Denial;
 use swarmcast_proto::{PlayerRefusal, TimeDelta};
 
-use swarmcast_http::Response;
 use swarmcast_http::refusal::NEVER_KEEP;
+use swarmcast_http::{Body, Response};
 
 /// How long a request waits for what is about to be made. An edge gives up on us after 4 s.
 pub(super) const HOLD: Duration = Duration::from_secs(3);
@@ -63,6 +64,11 @@ impl Refusal {
         let refusal = format!("{} {}", self.status.as_u16(), self.text);
         let headers = [(header::CACHE_CONTROL, "max-age=1"), (REFUSAL, &refusal)];
         respond(StatusCode::FORBIDDEN, &headers, Bytes::new())
+    }
+
+    /// Whether it was made into this `response`.
+    pub fn is_in(&self, response: &Response) -> bool {
+        matches!(response.body(), Body::Whole(text) if text.trim_ascii_end() == self.text.as_bytes())
     }
 
     /// The reverse of [`Self::into_verdict`].
@@ -129,7 +135,7 @@ impl Playlist {
 
     /// Whether no more will be added to it.
     pub fn is_finished(&self) -> bool {
-        self.plain.ends_with(b"#EXT-X-ENDLIST\n")
+        self.plain.ends_with(MediaPlaylist::LAST_LINE.as_bytes())
     }
 
     pub fn tagged(self, tag: Option<String>) -> Self {
@@ -152,6 +158,11 @@ impl Playlist {
         let tag = tag.as_deref().map(|it| (header::ETAG, it));
         respond(StatusCode::OK, &[headers, tag.as_slice()].concat(), body)
     }
+}
+
+pub(super) fn held_playlist(body: Body) -> Response {
+    let headers = [(header::CONTENT_TYPE, PLAYLIST_TYPE), (header::CACHE_CONTROL, NEVER_KEEP)];
+    respond(StatusCode::OK, &headers, Bytes::new()).map(|_| body)
 }
 
 pub(super) fn redirect(to: &str) -> Response {

@@ -17,6 +17,8 @@ pub struct Request<'a> {
     pub is_chromiums: bool,
     /// It may, and so must be given no dates.
     pub is_undated: bool,
+    /// It comes from ExoPlayer.
+    pub is_exoplayers: bool,
     /// Its player takes a second variant that is like the first for a backup.
     pub takes_backup: bool,
     /// It is for an edge whose budget must hold.

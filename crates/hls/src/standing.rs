@@ -64,6 +64,8 @@ pub(super) struct Standing {
     jump: Option<Jump>,
     /// The stream is encrypted, or in a codec that we cannot put in MPEG-TS.
     pub is_unsupported: bool,
+    /// When it last cut a piece, which a slow disk may yet keep from the log.
+    pub last_cut_s: u32,
     /// Somebody has asked for a media playlist.
     pub has_players: bool,
     /// For an origin with no partner: the last number that it gave, if this is the very disk that it wrote.
@@ -88,6 +90,10 @@ impl Standing {
     /// A generation of this `run` and `term` has become durable.
     pub fn note_generation(&mut self, now: Instant, run: Epoch, term: Epoch) {
         (self.run, self.term, self.followed) = (Some(run), term, Some(now));
+    }
+
+    pub fn has_had_video_since(&self, then: Instant) -> bool {
+        self.followed > Some(then)
     }
 
     /// Whether we are still signing though the log's chain ends in a higher `term`. We are then about to

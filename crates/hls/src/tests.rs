@@ -11,11 +11,12 @@ use super::cutter::Cutter;
 use super::edition::{self, Opening};
 use super::index::{Heading, Index, Timeline};
 use super::languages::{Labelled, Languages, selection};
+use super::look::Look;
 use super::names::{Content, File, Secret, Track};
 use super::numbering::{Jump, Numbering};
 use super::pieces::{Piece, Pieces, TARGETS};
 use super::playlist::{self, Form};
-use super::{live, master, story};
+use super::{idle, live, master, story};
 
 const STEP: Duration = Duration::from_millis(100);
 const START: Duration = Duration::from_secs(1_800_000_000);
@@ -32,8 +33,8 @@ struct Log {
 }
 
 impl Log {
-    fn sign(&mut self, piece: Piece) {
-        let (piece, mut fields) = (self.numbering.add(piece), SignedExtensions::default());
+    fn sign(&mut self, piece: Piece, now: Duration) {
+        let (piece, mut fields) = (self.numbering.add(piece, now), SignedExtensions::default());
         fields.set(HLS_CUT, &piece.to_cut(Epoch::default()));
         let read = Piece::from_cut(&fields.value(HLS_CUT).unwrap(), Epoch::default()).unwrap();
         assert_eq!(read, piece);
@@ -70,8 +71,25 @@ impl Log {
     ) -> String {
         let track = Track { rendition, content: Content::Muxed, silence: Default::default() };
         let (window, is_replay, is_paid) = (self.window, false, false);
-        let form = Form { track, target, window, is_replay, is_paid, withheld: 0, follows_jump };
+        let (look, fillers) = (Look::Plain, 0);
+        let form = Form { track, target, window, is_replay, is_paid, look, fillers, follows_jump };
         playlist::write(timeline, &Secret::default(), form).unwrap_or_default()
+    }
+
+    /// ExoPlayer's playlist of the first rendition, at this `date`.
+    fn filled(&self, target: usize, date: Duration) -> String {
+        let index = self.index();
+        let form = Form {
+            track: MUXED,
+            target,
+            window: self.window,
+            is_replay: false,
+            is_paid: false,
+            look: Look::Filled,
+            fillers: index.idle().map_or(0, |it| idle::fillers_due(it, date)),
+            follows_jump: false,
+        };
+        playlist::write(&index.timelines[0], &Secret::default(), form).unwrap_or_default()
     }
 
     /// The first rendition's playlist for those who `joined` under that edition, and a newcomer's edition.
@@ -110,7 +128,7 @@ impl Run {
         if let Some(piece) =
             self.cutter.take_step(self.next, is_keyframe, (&bytes, self.date), step)
         {
-            log.sign(piece);
+            log.sign(piece, self.date);
         }
         (self.next, self.date) = (self.next.next(), self.date + STEP);
     }
@@ -153,6 +171,77 @@ proptest! {
             prop_assert_eq!(tenths.round() as u32, intervals.iter().sum::<u32>() + 10);
         }
     }
+}
+
+/// The date of a playlist's first segment, in seconds of its day.
+fn first_date(playlist: &str) -> f64 {
+    let time = playlist.split_once("DATE-TIME:").unwrap().1[11..].split_once('Z').unwrap().0;
+    time.split(':').fold(0.0, |sum, it| 60.0 * sum + it.parse::<f64>().unwrap())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+    #[test]
+    fn through_any_breaks_exoplayers_playlist_grows_and_takes_nothing_back(
+        halves in prop::collection::vec((5..100_u32, 30..200_u32, 0..900_u32, any::<bool>()), 1..4),
+        target in 0..TARGETS.len(),
+        window_s in prop::sample::select(&[0, 3_600][..]),
+    ) {
+        let mut log = Log { window: Duration::from_secs(window_s), ..Log::default() };
+        let mut run = Run::new(1, 0, 0);
+        run.send(&mut log, &[20; 2]);
+        let (mut seen, mut changed) = (BTreeMap::new(), run.date);
+        for (interval, video, pause, restarts) in halves {
+            for tick in 0..video + pause {
+                match tick < video {
+                    true => run.step(&mut log, tick % interval == 0),
+                    false => run.date += STEP,
+                }
+                if tick % 5 != 0 {
+                    continue;
+                }
+                // The other origin's clock is a little ahead.
+                let text = log.filled(target, run.date + STEP * 5);
+                let (listed, mut date) = (segments(&text), first_date(&text));
+                let next = seen.keys().last().map_or(i32::MAX, |it| it + 1);
+                prop_assert!(listed.keys().next() <= Some(&next));
+                for (number, segment) in listed {
+                    changed = if number >= next { run.date } else { changed };
+                    let (had, its_date) = seen.entry(number).or_insert((segment.clone(), date));
+                    prop_assert_eq!(&*had, &segment);
+                    prop_assert!((*its_date - date).abs() < 3.0, "dates have leapt");
+                    date += segment.1;
+                }
+                prop_assert!((run.date - changed).as_secs_f64() < 3.0 * TARGETS[target] as f64);
+            }
+            if restarts {
+                run = Run { date: run.date, ..Run::new(run.next.epoch.nonce + 1, 0, 0) };
+                run.next.epoch.count = run.next.epoch.nonce;
+            }
+        }
+        prop_assert!(!log.media(0, target).contains("-GAP"));
+    }
+}
+
+#[test]
+fn a_piece_that_is_cut_again_after_a_takeover_keeps_its_place_among_the_fillers() {
+    let [origin, standby] = [0, 3].map(|late_s| {
+        let (mut log, mut run) = (Log::default(), Run::new(1, 0, 0));
+        run.send(&mut log, &[20; 3]);
+        (log.numbering.may_be_listed, run.date) = (true, run.date + Duration::from_secs(late_s));
+        run.step(&mut log, true);
+        log.filled(0, run.date)
+    });
+    assert_eq!(origin, standby);
+}
+
+#[test]
+fn renditions_that_arrive_a_moment_apart_have_the_same_dates() {
+    let (mut log, mut runs) = (Log::default(), [0, 1].map(|it| Run::new(1, it, 0)));
+    runs[1].date += Duration::from_millis(3);
+    (0..61).for_each(|tick| runs.iter_mut().for_each(|it| it.step(&mut log, tick % 20 == 0)));
+    let [best, other] = [0, 1].map(|it| first_date(&log.media(it, 0)));
+    assert_eq!(best, other);
 }
 
 #[test]
@@ -469,6 +558,9 @@ fn each_new_segment_has_a_date_even_when_a_leap_has_left_the_playlist() {
     for _ in 0..20 {
         run.send(&mut log, &[20; 2]);
         let text = log.media(0, 0);
-        assert!(text.lines().nth_back(2).unwrap().starts_with(playlist::DATE_TAG), "{text}");
+        assert!(
+            text.lines().nth_back(2).unwrap().starts_with("#EXT-X-PROGRAM-DATE-TIME"),
+            "{text}"
+        );
     }
 }

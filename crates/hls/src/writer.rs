@@ -139,6 +139,7 @@ impl Writer {
         self.numbering = Numbering::after(timelines);
         self.renditions.iter_mut().zip(tails).for_each(|(it, tail)| it.tail = Some(tail));
         let is_term = drafts.first().is_some_and(|it| it.manifest.later_term().is_some());
+        self.numbering.may_be_listed = is_term;
         let mut standing = self.state.standing.lock();
         let has_all = |newest: &Piece| {
             let tail = self.renditions[newest.rendition()].tail.as_ref();
@@ -170,7 +171,10 @@ impl Writer {
             self.numbering.last_break = date;
         }
         self.state.standing.lock().is_unsupported = cutter.is_unsupported;
-        ended.into_iter().for_each(|it| self.number(it));
+        if let Some(piece) = ended {
+            self.follow_any_jump();
+            self.number(piece);
+        }
     }
 
     /// Cuts what the log has between a rendition's last piece and the `first` generation that we sign.
@@ -193,10 +197,14 @@ impl Writer {
         } else {
             pieces.extend(cutter.finish().map(|it| Piece { is_cut_short: ours.is_none(), ..it }));
         }
-        pieces.into_iter().for_each(|it| self.number(it));
+        // They may be older than what players have had from the other origin, so no jump may come before them.
+        self.follow_any_jump();
+        if !self.numbering.timeline(rendition).pieces.is_empty() {
+            pieces.into_iter().for_each(|it| self.number(it));
+        }
     }
 
-    fn number(&mut self, piece: Piece) {
+    fn follow_any_jump(&mut self) {
         let mut standing = self.state.standing.lock();
         if let Some(had) = standing.take_conflict(clock::now()) {
             let own = self.numbering.timeline(had.rendition());
@@ -207,7 +215,13 @@ impl Writer {
             }
         }
         standing.jump().into_iter().for_each(|it| self.numbering.jump_to(it));
+    }
+
+    fn number(&mut self, piece: Piece) {
+        let mut standing = self.state.standing.lock();
         self.numbering.has_players |= standing.has_players;
-        self.renditions[piece.rendition()].unsigned.push_back(self.numbering.add(piece));
+        let piece = self.numbering.add(piece, clock::wall());
+        standing.last_cut_s = piece.idle.cut_s;
+        self.renditions[piece.rendition()].unsigned.push_back(piece);
     }
 }

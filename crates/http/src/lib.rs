@@ -1,10 +1,12 @@
 //! What the gateway's routes and HLS have in common.
 
+mod body;
 mod edge_certificate;
 pub mod refusal;
 pub mod slow_work;
 
+pub use body::Body;
 pub use edge_certificate::EdgeCertificate;
 
-/// An answer whose whole body is in memory.
-pub type Response = hyper::Response<http_body_util::Full<hyper::body::Bytes>>;
+/// An answer to a request.
+pub type Response = hyper::Response<Body>;

@@ -1,7 +1,7 @@
 //! When a page asks for STUN, for the storm's browsers and the simulator's. It follows `web/src/addresses.js`.
 //!
 //! One connection to nobody, the *finder*, asks. If the NAT has kept its port, every other connection's
-//! address follows from the answer. If not, each of them must ask.
+//! address follows from the answer. If not, each of them must ask, unless peers see yet other ports.
 
 use swarmcast_proto::webrtc::Mapping;
 use swarmcast_proto::{Instant, TimeDelta};
@@ -19,6 +19,8 @@ const FRESH_TIME: TimeDelta = TimeDelta::secs(60);
 pub struct AddressSearch {
     /// What the NAT does, which the page learns only from an answer.
     changes_ports: bool,
+    /// Whether any peer has seen a connection at the port that a server gave, once one has seen it at all.
+    asking_helps: Option<bool>,
     answered: Option<Instant>,
     /// When the finder was opened, if it is still open.
     finder: Option<Instant>,
@@ -27,7 +29,8 @@ pub struct AddressSearch {
 
 impl AddressSearch {
     pub fn new(changes_ports: bool) -> Self {
-        Self { changes_ports, answered: None, finder: None, doubt_ends: Instant::LONG_AGO }
+        let (asking_helps, answered, finder) = (None, None, None);
+        Self { changes_ports, asking_helps, answered, finder, doubt_ends: Instant::LONG_AGO }
     }
 
     /// What the page knows of its NAT.
@@ -37,6 +40,17 @@ impl AddressSearch {
             (Some(_), false) => Mapping::Kept,
             (Some(_), true) => Mapping::Changed,
         }
+    }
+
+    /// Whether a connection that is made `now` asks for its own address.
+    pub fn asks_each(&self, now: Instant) -> bool {
+        let is_in_vain = |at| self.asking_helps == Some(false) && now - at < FRESH_TIME;
+        self.changes_ports && self.answered.is_some_and(|at| !is_in_vain(at))
+    }
+
+    /// A peer has seen a connection at a port that `is_same` as the one that a server gave.
+    pub fn on_seen_by_peer(&mut self, is_same: bool) {
+        self.asking_helps = self.asking_helps.max(Some(is_same));
     }
 
     /// A connection is to be made. Returns whether a finder is to be opened.
@@ -53,7 +67,7 @@ impl AddressSearch {
         self.answered.is_none() && self.find(now)
     }
 
-    /// The finder has been answered.
+    /// A server has answered.
     pub fn on_answer(&mut self, now: Instant) {
         self.answered = Some(now);
     }

@@ -5,6 +5,8 @@ pub mod attackers;
 pub mod check;
 pub mod configs;
 #[cfg(target_os = "linux")]
+mod devtools;
+#[cfg(target_os = "linux")]
 pub mod emulation;
 pub mod histogram;
 pub mod job;

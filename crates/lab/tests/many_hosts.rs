@@ -48,6 +48,12 @@ fn write_faults(folder: &Path, kind: &str, start_s: f64, end_s: f64) {
     fs::write(folder.join("faults.toml"), text).unwrap();
 }
 
+fn write_hosts(folder: &Path) {
+    let sockets = [1, 2, 3].map(|last| UdpSocket::bind(format!("127.63.0.{last}:0")).unwrap());
+    let lines = sockets.map(|socket| format!("{}\n", socket.local_addr().unwrap()));
+    fs::write(folder.join("hosts"), lines.concat()).unwrap();
+}
+
 fn wall_s() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
@@ -56,9 +62,7 @@ fn wall_s() -> f64 {
 fn three_hosts_make_one_report_though_two_die_and_merge_says_what_is_amiss() {
     let folder = with_scenario();
     let folder = folder.path();
-    let sockets = [1, 2, 3].map(|last| UdpSocket::bind(format!("127.63.0.{last}:0")).unwrap());
-    let lines = sockets.map(|socket| format!("{}\n", socket.local_addr().unwrap()));
-    fs::write(folder.join("hosts"), lines.concat()).unwrap();
+    write_hosts(folder);
     let start = (wall_s() + 4.0).floor();
     let launch = |host: u32| -> Child {
         let share = format!("--hosts hosts --host {host} --start {start} --record records/{host}");
@@ -119,6 +123,36 @@ fn three_hosts_make_one_report_though_two_die_and_merge_says_what_is_amiss() {
     let broken: Value =
         serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
     assert!(broken["violations"]["sent_before_durable"].as_u64() > Some(0), "{broken:#}");
+}
+
+#[test]
+fn dealt_viewers_each_play_on_one_host_and_none_can_go_missing_from_the_figures() {
+    let folder = TempDir::new().unwrap();
+    let folder = folder.path();
+    let scenario = SCENARIO.replace("duration_s = 32", "duration_s = 20");
+    fs::write(folder.join("scenario.toml"), scenario.replace("[0, 1]", "[0, 6]")).unwrap();
+    write_hosts(folder);
+    let start = (wall_s() + 4.0).floor();
+    let launch = |host: u32| {
+        let share = format!("--hosts hosts --host {host} --start {start} --record records/{host}");
+        let arguments = format!("run scenario.toml {share} --deal --viewers-per-process 3");
+        lab(folder, &arguments).stdout(Stdio::null()).spawn().unwrap()
+    };
+    [0, 1, 2].map(launch).iter_mut().for_each(|host| assert!(host.wait().unwrap().success()));
+
+    let whole = report(folder, "merge scenario.toml records --trace .");
+    assert_eq!(whole["viewers"]["asked"], 12, "{whole:#}");
+    let mut rows = csv::Reader::from_path(folder.join("viewers.csv")).unwrap();
+    let rows: Vec<HashMap<String, Option<f64>>> = rows.deserialize().map(Result::unwrap).collect();
+    let on = |machine| {
+        let rows = rows.iter().filter(|row| row["machine"] == Some(machine));
+        rows.filter(|row| row["first_played"].is_some() && row["heard_viewer"].is_some()).count()
+    };
+    assert!(on(0.0) == 0 && on(1.0) > 0 && on(2.0) > 0, "{rows:?}");
+
+    let short = lab(folder, "merge scenario.toml records/0 records/2").output().unwrap();
+    assert_eq!(short.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&short.stderr).contains("host 1 did not last"));
 }
 
 #[test]

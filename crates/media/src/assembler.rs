@@ -8,7 +8,7 @@ use std::ops::Range;
 use swarmcast_proto::{Generation, GenerationId};
 
 use crate::captions::CaptionQueue;
-use crate::frame::{TICKS_PER_S, millis};
+use crate::frame::{Language, TICKS_PER_S, millis};
 use crate::mp4::{Chunk, Codec, Framer, Init, Kind, OWN_BRANDS, Unit, boxes, with_durations};
 use crate::sound_pace::{SoundPace, SoundRun};
 use crate::{CaptionPair, Container, MediaTime, TimedEvent, aac};
@@ -105,13 +105,15 @@ impl Assembler {
     /// One that gives a single sound track, as a browser needs.
     pub fn for_browser() -> Self {
         let mut assembler = Self::default();
-        assembler.choose_audio(0);
+        assembler.choose_audio(0, "");
         assembler
     }
 
-    /// Gives only the sound track with this index, or else the first, from the next keyframe on.
-    pub fn choose_audio(&mut self, index: usize) {
-        self.framer.only_audio = Some(index);
+    /// Gives only one sound track, from the next keyframe on: that with this index, unless only others have this
+    /// `language`, or else the first. The language is as in ISO 639-2, or empty.
+    pub fn choose_audio(&mut self, index: usize, language: &str) {
+        let language = language.as_bytes().try_into().ok().and_then(Language::from_letters);
+        self.framer.only_audio = Some((index, language.map(Language::canonical)));
     }
 
     /// Takes the next generation that is played, and says what it is in. After a gap, chunks begin
@@ -151,7 +153,7 @@ impl Assembler {
                 bytes: init.bytes.clone(),
                 media_type: init.media_type(),
                 key_ids: init.unannounced_key_ids(),
-                languages: init.audio.iter().map(|it| it.language.code()).collect(),
+                languages: init.audio.iter().map(|it| it.language.canonical().code()).collect(),
             }));
             let leading_kind = init.leading_kind();
             let sound_id = init.track(Kind::Audio).map_or(0, |it| it.id);

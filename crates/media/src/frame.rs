@@ -31,6 +31,16 @@ impl Language {
         letters.iter().all(u8::is_ascii_alphabetic).then_some(Self(packed))
     }
 
+    /// ISO 639-2 has two codes for twenty languages, and encoders write either. This is the one that MP4 asks for.
+    pub fn canonical(self) -> Self {
+        const PAIRS: &[u8] =
+            b"albsqi armhye baqeus burmya chizho czeces dutnld frefra geokat gerdeu \
+            greell iceisl macmkd maomri maymsa perfas rumron sloslk tibbod welcym";
+        let read = |letters: &[u8]| Self::from_letters(*letters.first_chunk()?);
+        let pair = PAIRS.chunks(7).find(|it| read(it) == Some(self));
+        pair.and_then(|it| read(&it[3..])).unwrap_or(self)
+    }
+
     pub fn code(self) -> String {
         let letters = [10, 5, 0].map(|shift| 0x60 | (self.0 >> shift & 31) as u8);
         Self::from_letters(letters)

@@ -58,7 +58,7 @@ impl HeaderKeeper {
             State::Mp4(framer) => {
                 framer.push(bytes);
                 let mut is_same_init = true;
-                while let Some(unit) = framer.next_unit() {
+                while let Some(unit) = framer.next_of_encoder() {
                     is_same_init &= matches!(unit, mp4::Unit::Chunk(_));
                 }
                 (is_same_init && framer.init.is_some()).then_some(0)

@@ -15,6 +15,7 @@ mod aac;
 mod assembler;
 mod bytes;
 mod captions;
+mod early_sound;
 mod enhanced_flv;
 mod event;
 mod exporter;

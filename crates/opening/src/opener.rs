@@ -82,10 +82,10 @@ impl Opener {
         self.on_timer(now);
     }
 
-    /// Plays the sound track with this index.
+    /// Plays the sound track with this index and `language`.
     #[wasm_bindgen(js_name = chooseAudio)]
-    pub fn choose_audio(&self, _now: f64, index: usize) {
-        self.screen.borrow_mut().choose_audio(index);
+    pub fn choose_audio(&self, _now: f64, index: usize, language: &str) {
+        self.screen.borrow_mut().choose_audio(index, language);
     }
 
     /// Shows and fetches whatever is due. Call it ten times a second.

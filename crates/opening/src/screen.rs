@@ -32,9 +32,9 @@ impl Default for Screen {
 }
 
 impl Screen {
-    /// Plays the sound track with this index, from the next keyframe on.
-    pub fn choose_audio(&mut self, index: usize) {
-        self.assembler.choose_audio(index);
+    /// Plays the sound track with this index and `language`, as [`Assembler::choose_audio`] finds it.
+    pub fn choose_audio(&mut self, index: usize, language: &str) {
+        self.assembler.choose_audio(index, language);
     }
 
     /// Passes `event` on, unless it is a play that would be late or out of order.

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use swarmcast_proto::{Generation, GenerationId, Instant, Origin, TimeDelta};
 
 use crate::clock;
+use crate::log::input::Notices;
 use crate::log::{CopyThread, Log, LogError};
 
 /// Generations that may await the disk at once: 10 MB at most.
@@ -35,6 +36,7 @@ pub struct Recorder {
     thread: Option<JoinHandle<()>>,
     /// If the origin has a partner.
     copy: Option<CopyThread>,
+    notices: Option<Notices>,
 }
 
 impl Recorder {
@@ -43,6 +45,7 @@ impl Recorder {
         let (to_disk, generations) = mpsc::channel();
         let (confirm, from_disk) = mpsc::channel();
         let copy = log.copy_disk().map(|disk| CopyThread::start(disk, waker.clone()));
+        let notices = log.notices();
         let thread = thread::spawn(move || record(log, &generations, &confirm, &waker));
         Self {
             to_disk: Some(to_disk),
@@ -50,6 +53,7 @@ impl Recorder {
             unconfirmed: VecDeque::new(),
             thread: Some(thread),
             copy,
+            notices,
         }
     }
 
@@ -60,6 +64,7 @@ impl Recorder {
         origin: &mut Origin,
         mut observe: impl FnMut(Progress<'_>),
     ) -> Result<(), LogError> {
+        self.notices.iter().for_each(Notices::tell);
         while let Some(id) = self.poll_durable()? {
             let durable = self
                 .unconfirmed

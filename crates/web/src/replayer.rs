@@ -48,10 +48,10 @@ impl Replayer {
         self.screen = Screen::default();
     }
 
-    /// Appends a generation that was kept, with the sound track of this index. It is verified once more.
-    pub fn show(&mut self, record: &[u8], audio: usize, display: &Display) {
+    /// Appends a generation that was kept, with the sound track of this index and `language`. It is verified once more.
+    pub fn show(&mut self, record: &[u8], audio: usize, language: &str, display: &Display) {
         if let Some(generation) = Generation::from_record(record, &self.link.stream) {
-            self.screen.choose_audio(audio);
+            self.screen.choose_audio(audio, language);
             self.screen.present(&generation, 0, display);
         }
     }

@@ -139,7 +139,7 @@ export class Playback {
     const isAllFed = this.#next || (this.#isRead && this.#queue.length === 0);
     // An element with keys may be waiting for a licence.
     if (!this.#isStuck || this.#isDrained || video.seeking || video.mediaKeys) return;
-    if (isAllFed || player.bufferLevel >= MOST_AHEAD_S) video.currentTime += NUDGE_S;
+    if (isAllFed || player.bufferLevel >= MOST_AHEAD_S) player.jump(NUDGE_S);
   }
 
   /** After a picture that could not be decoded, starts again from the next keyframe. */
@@ -240,7 +240,8 @@ export class Playback {
       (...details) =>
         calls.push([name, details.map(own)]);
     const { player, settings } = this.#session;
-    this.#replayer.show(generation.record, settings().audioTrack ?? 0, new Proxy({}, { get }));
+    const { id = 0, language = "" } = settings().audio ?? {};
+    this.#replayer.show(generation.record, id, language, new Proxy({}, { get }));
     calls.push(["playOld", [generation.date]]);
     const isAfterGap = Boolean(this.#fed && !follows(generation, this.#fed));
     const breaks = (/** @type {Call} */ [name, [bytes, type]]) =>

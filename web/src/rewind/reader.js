@@ -89,7 +89,8 @@ export class Reader {
       ];
       if (isStuck) this.#unavailable = this.#viewer.pinned();
       if (next && (!isStuck || next.date - this.#date < LONGEST_JUMP_S)) held = next;
-      else if (!isStuck && this.#viewer.isOver()) return;
+      // The lease that it has just read may know of the end before the swarm does.
+      else if (!isStuck && (this.#viewer.isOver() || this.#log.window?.isOver)) return;
       else {
         // With no trouble, it has come to the end of a broadcast that is interrupted.
         if (!isStuck) this.trouble = "waiting";

@@ -84,7 +84,10 @@ impl Uplink {
                 (feed.start_for(0).is_some(), feed.ended)
             };
             match ended {
-                Some(ended) if clock::now() - ended > KEPT => return Ok(false),
+                Some(ended) if clock::now() - ended > KEPT => {
+                    self.warn_of_loss();
+                    return Ok(false);
+                }
                 Some(_) if !has_start && delivery.session.is_none() => return Ok(true),
                 None if !has_start && delivery.session.is_none() => {
                     thread::sleep(IDLE);
@@ -113,6 +116,13 @@ impl Uplink {
         }
     }
 
+    fn warn_of_loss(&self) {
+        let (origin, kept_s) = (&self.origin, KEPT.as_secs_f64());
+        tracing::warn!(
+            "{origin} has missed more than the last {kept_s} s, so its recording has a gap."
+        );
+    }
+
     /// The feed goes by `new_id` unless it has a name at the origin already.
     fn connect(
         &mut self,
@@ -131,6 +141,9 @@ impl Uplink {
         connection.client.offer(&self.origin.key, &offer);
         let received = connection.await_answer()?;
         let remembered = delivery.session.take().filter(|_| received > 0).map(|(_, entry)| entry);
+        if remembered.is_none() && feed.lock().oldest() > delivery.confirmed {
+            self.warn_of_loss();
+        }
         let Some(entry) = remembered.or(start.map(|it| it.entry)) else {
             return Ok(Outcome::LeftBehind);
         };

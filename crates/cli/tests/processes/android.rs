@@ -72,24 +72,23 @@ fn exoplayer_waits_for_kick_off_and_lives_through_half_time_with_no_error() {
 
 #[test]
 #[ignore = "it needs `make android`"]
-#[should_panic = "known issue"]
 fn exoplayer_on_the_origins_hls_waits_for_kick_off_and_lives_through_half_time() {
     let rig = Rig::new();
     let footage = Footage::shoot(&rig, 1);
     let (_origin, input) =
         listening(&rig, "--hls --input rtmp://127.0.0.1:0 --input-key the-stream-key");
     let url = format!("http://{}/hls/master.m3u8", rig.address());
-    let recovering = ExoPlayer::run(ExoPlayer::command(&url).arg("-Drecovers"));
-    let mut bare = Vec::new();
+    let mut players = vec![ExoPlayer::run(ExoPlayer::command(&url).arg("-Drecovers"))];
     for _half in 0..2 {
+        players.push(ExoPlayer::run(&mut ExoPlayer::command(&url)));
         thread::sleep(LONG_WAIT);
         let _encoder =
             Process::spawn(&mut footage.publisher(&input.replace("KEY", "the-stream-key")));
-        recovering.plays_on();
-        bare.push(ExoPlayer::run(&mut ExoPlayer::command(&url)));
-        bare.last().unwrap().plays_on();
+        players.iter().for_each(ExoPlayer::plays_on);
+        players.push(ExoPlayer::run(&mut ExoPlayer::command(&url)));
+        players.last().unwrap().plays_on();
     }
-    assert!(bare[0].errors() + recovering.errors() == 0, "known issue");
+    assert_eq!(players.iter().map(ExoPlayer::errors).sum::<usize>(), 0);
 }
 
 /// The `app` was started on the link of a live broadcast with other viewers.

@@ -32,9 +32,18 @@ fn pictures(rig: &Rig, stream: &[u8]) -> Vec<String> {
 
 #[test]
 fn fragmented_mp4_as_ffmpeg_writes_it_by_default_comes_out_as_mpeg_ts_with_every_picture() {
+    assert_has_every_picture("frag_keyframe+empty_moov");
+}
+
+#[test]
+fn so_does_one_whose_first_samples_are_listed_in_its_moov() {
+    assert_has_every_picture("frag_keyframe");
+}
+
+fn assert_has_every_picture(movflags: &str) {
     let (_turn, rig) = (take_turn(), Rig::new());
     let footage = Footage::shoot(&rig, 1);
-    let mux = "-c copy -movflags frag_keyframe+empty_moov -frag_duration 200000 -f mp4 -";
+    let mux = format!("-c copy -movflags {movflags} -frag_duration 200000 -f mp4 -");
     let viewer = broadcast(&rig, ffmpeg(&format!("-re -i {} {mux}", footage.path.display())), "");
     assert_eq!(viewer.output()[0], 0x47);
     assert_eq!(pictures(&rig, &viewer.output()), footage.pictures);

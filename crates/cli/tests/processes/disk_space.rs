@@ -106,6 +106,20 @@ fn so_does_one_whose_inodes_it_uses_up() {
     });
 }
 
+#[test]
+fn an_origin_says_that_recording_has_stopped_though_its_input_has_ended_by_then() {
+    on_small_disk(|rig| {
+        // The replay keeps it running until the disk is full.
+        let mut origin = rig.origin(&format!("{FLAGS} --rewind 1h"));
+        origin.child.stdin.take().unwrap().write_all(&clip(1)).unwrap();
+        origin.wait_to_say("now plays the replay");
+        assert!(fs::write(rig.path("data/filler"), vec![1; 40 << 20]).is_err());
+        origin.signal(rustix::process::Signal::TERM);
+        origin.succeeds();
+        assert!(origin.said().contains("Recording has stopped"), "{}", origin.said());
+    });
+}
+
 /// Another program has a folder to `fill`, until that is deleted.
 fn outlasts(fill: impl FnOnce(&Path)) {
     on_small_disk(|rig| {

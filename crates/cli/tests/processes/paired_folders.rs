@@ -5,9 +5,10 @@ use std::fs;
 
 use swarmcast_proto::wire::{Term, term_fields};
 use swarmcast_proto::{Epoch, Generation, SigningKey};
+use swarmcast_store::log::input::Session;
 use swarmcast_store::log::{Finding, LogError, replay};
 
-use crate::recording::record;
+use crate::recording::{record, record_later};
 use crate::rig::*;
 
 fn key(rig: &Rig) -> SigningKey {
@@ -45,17 +46,18 @@ fn term(rig: &Rig, nth: u64, tail: &Generation, bytes: &[Generation]) -> Vec<Gen
     bytes.iter().map(sign).collect()
 }
 
+fn framed(record: &[u8]) -> Vec<u8> {
+    let (len, hash) = (record.len() as u32, blake3::hash(record));
+    [b"SWL1", &len.to_le_bytes(), &(!len).to_le_bytes(), &hash.as_bytes()[..8], record].concat()
+}
+
 /// Replaces the log of the folder `name`, which has then followed the other origin.
 fn shelve(rig: &Rig, name: &str, log: &[Generation], backfill: &[Generation]) {
     for (shelf, generations) in [("log", log), ("backfill", backfill)] {
         let folder = rig.path(name).join(shelf);
         _ = fs::remove_dir_all(&folder);
         fs::create_dir_all(&folder).unwrap();
-        let frames = generations.iter().map(Generation::to_record).flat_map(|record| {
-            let (len, hash) = (record.len() as u32, blake3::hash(&record));
-            [b"SWL1", &len.to_le_bytes(), &(!len).to_le_bytes(), &hash.as_bytes()[..8], &record]
-                .concat()
-        });
+        let frames = generations.iter().flat_map(|it| framed(&it.to_record()));
         fs::write(folder.join("000000000000.seg"), Vec::from_iter(frames)).unwrap();
         fs::write(folder.with_extension("ends"), []).unwrap();
     }
@@ -77,6 +79,14 @@ fn frames(mut segment: &[u8]) -> impl Iterator<Item = &[u8]> {
         let len = u32::from_le_bytes(*segment.get(4..)?.first_chunk()?) as usize;
         segment.split_off(..20 + len)
     })
+}
+
+/// Removes the records of kind 4, which alone say that this `copy` of an input was on air.
+fn keep_off_air(rig: &Rig, copy: &str) {
+    let file = crate::saved_input::input_files(&rig.path(copy)).remove(0);
+    let bytes = fs::read(&file).unwrap();
+    fs::write(file, frames(&bytes).filter(|it| it[20] != 4).collect::<Vec<_>>().concat()).unwrap();
+    fs::write(rig.path(copy).join("input.ends"), []).unwrap();
 }
 
 fn slate() -> Vec<u8> {
@@ -139,6 +149,10 @@ fn a_losing_term_with_other_video_is_exported_beside_the_match() {
         );
         assert!(said.contains(&format!("around {}, is in", lost[0].number())), "{said}");
     }
+    assert!(rig.output_of("export a --rendition 0") == clip);
+    // It may be all that there is of a hole.
+    shelve(&rig, "a", &[&log[..at - 6], &log[at - 3..at], &won].concat(), &lost);
+    rig.spawn("export a --rendition 0 --output /dev/null").fails_with("needs a file of its own");
 }
 
 #[test]
@@ -170,14 +184,89 @@ fn another_encoder_that_was_never_on_air_has_a_file_of_its_own_and_fails_no_pipe
     recorded(&rig, "b", &slate());
     copy_input(&rig, "b", "a", "standby");
     rig.spawn("export a --output /dev/null").fails_with("needs a file of its own");
-    // Only records of kind 4 say that it was on air.
-    let file = crate::saved_input::input_files(&rig.path("a/copies/standby")).remove(0);
-    let bytes = fs::read(&file).unwrap();
-    fs::write(file, frames(&bytes).filter(|it| it[20] != 4).collect::<Vec<_>>().concat()).unwrap();
-    fs::write(rig.path("a/copies/standby/input.ends"), []).unwrap();
+    keep_off_air(&rig, "a/copies/standby");
     assert!(rig.output_of("export a") == clip);
     rig.output_of("export a --output match.ts");
     assert!(rig.path("match-2.ts").exists());
+}
+
+/// As after an upgrade from release 0.4, which saved no input.
+#[test]
+fn a_run_that_only_the_log_has_goes_before_input_that_a_ladder_has_changed() {
+    let (rig, old, new) = (Rig::new(), clip(2), other_clip(4));
+    record(&rig, &old, "");
+    fs::remove_dir_all(rig.path("data/input")).unwrap();
+    fs::remove_file(rig.path("data/input.ends")).unwrap();
+    record_later(&rig, &new, "--ladder 90p:200kbit");
+    let of_lone_origin = rig.output_of("export data");
+    assert!(of_lone_origin.starts_with(&old) && of_lone_origin.len() == old.len() + new.len());
+    fs::write(rig.path("data/log/followed"), []).unwrap();
+    assert!(rig.output_of("export data") == of_lone_origin);
+}
+
+#[test]
+fn a_pipe_fails_if_it_lacks_a_run_of_the_log_that_has_no_sure_place() {
+    let (rig, clip, slate) = (Rig::new(), clip(2), slate());
+    recorded(&rig, "a", &clip);
+    fs::remove_dir_all(rig.path("a/input")).unwrap();
+    fs::remove_file(rig.path("a/input.ends")).unwrap();
+    recorded(&rig, "b", &slate);
+    copy_input(&rig, "b", "a", "standby");
+    keep_off_air(&rig, "a/copies/standby");
+    rig.spawn("export a --output /dev/null").fails_with("needs a file of its own");
+    rig.output_of("export a --output match.ts");
+    assert!(fs::read(rig.path("match-2.ts")).unwrap() == clip);
+}
+
+#[test]
+fn a_break_in_one_of_several_files_is_not_called_lost_video() {
+    let (rig, other) = (Rig::new(), other_clip(1));
+    record(&rig, &clip(1), "--key key");
+    recorded(&rig, "a", &clip(2));
+    record(&rig, &other, "--key key");
+    recorded(&rig, "b", &other);
+    copy_input(&rig, "b", "a", "standby");
+    let said = notes(&rig, "export a --output match.ts");
+    assert!(said.contains("is missing from this file"), "{said}");
+    assert!(said.contains("this has a break") && !said.contains("not recorded"), "{said}");
+}
+
+#[test]
+fn nor_is_one_that_a_reserve_may_fill() {
+    let rig = Rig::new();
+    recorded(&rig, "backup", &other_clip(2));
+    record(&rig, &clip(1), "--key key");
+    recorded(&rig, "a", &clip(2));
+    let saved = fs::read(&crate::saved_input::input_files(&rig.path("backup"))[0]).unwrap();
+    let records = frames(&saved).filter(|it| it[20] != 4);
+    let off_air = records.flat_map(|it| framed(&[&[it[20], Session::OFF_AIR], &it[22..]].concat()));
+    fs::create_dir_all(rig.path("a/reserve")).unwrap();
+    fs::write(rig.path("a/reserve/000000000000.rec"), Vec::from_iter(off_air)).unwrap();
+    let said = notes(&rig, "export a a --output match.ts");
+    assert!(said.contains("match.off-air.ts") && said.contains("missing from this file"), "{said}");
+    assert!(!said.contains("not recorded"), "{said}");
+}
+
+#[test]
+fn copies_from_two_disks_of_one_origin_are_whole_in_whatever_order_they_were_fetched() {
+    let (rig, old, new) = (Rig::new(), clip(2), other_clip(2));
+    recorded(&rig, "old", &old);
+    recorded(&rig, "new", &new);
+    recorded(&rig, "a", &slate());
+    copy_input(&rig, "new", "a", "standby");
+    fs::write(rig.path("a/copies/standby/input.ends"), []).unwrap();
+    let segment = |name| crate::saved_input::input_files(&rig.path(name)).remove(0);
+    let saved = ["old", "new"].map(|it| fs::read(segment(it)).unwrap());
+    let [older, newer] = saved.each_ref().map(|it| Vec::from_iter(frames(it)));
+    let in_turns = (0..older.len().max(newer.len())).flat_map(|it| [newer.get(it), older.get(it)]);
+    let orders = [[&newer[..], &older].concat(), in_turns.flatten().copied().collect()];
+    for (nth, records) in orders.iter().enumerate() {
+        fs::write(segment("a/copies/standby"), records.concat()).unwrap();
+        rig.output_of(&format!("export a --output match{nth}.ts"));
+        let names = ["", "-2", "-3"].map(|it| rig.path(format!("match{nth}{it}.ts")));
+        let files = names.map(|it| fs::read(it).unwrap_or_default());
+        assert!(files.contains(&old) && files.contains(&new), "order {nth}");
+    }
 }
 
 #[test]

@@ -30,6 +30,23 @@ pub fn record(rig: &Rig, input: &[u8], flags: &str) -> Process {
     origin
 }
 
+/// The same, but surely dated after any earlier run, and on air before all of its `input` has come.
+pub fn record_later(rig: &Rig, input: &[u8], flags: &str) {
+    // The log's dates are in whole seconds.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let mut origin = rig.origin(&format!("--listen 127.0.0.1:0 --cap 12Mbit {flags}"));
+    let (mut pipe, (most, rest)) =
+        (origin.child.stdin.take().unwrap(), input.split_at(input.len() / 4 * 3));
+    pipe.write_all(most).unwrap();
+    wait_until("it is on air", || {
+        let files = fs::read_dir(rig.path("data/input")).into_iter().flatten().flatten();
+        files.map(|it| it.path()).any(|it| it.extension().unwrap() == "cover")
+    });
+    pipe.write_all(rest).unwrap();
+    drop(pipe);
+    origin.succeeds();
+}
+
 #[test]
 fn given_the_choice_an_origin_takes_no_port_that_an_outgoing_connection_might() {
     // Linux gives those the even ports, and listeners the odd ones.

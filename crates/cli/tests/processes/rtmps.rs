@@ -79,7 +79,7 @@ fn rtmps_brings_every_picture_before_and_after_a_renewal() {
     let all = takes.map(|it| it.pictures).concat();
     wait_until("every picture is recorded", || {
         let _ = fs::remove_file(rig.path("aired.ts"));
-        aired(&rig) == all
+        crate::ingest::pictures_of_both_exports(&rig).iter().all(|pictures| *pictures == all)
     });
 }
 

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use crate::recording::record;
+use crate::recording::{record, record_later};
 use crate::rig::*;
 
 /// The files of the saved input, oldest first.
@@ -419,12 +419,16 @@ fn the_copies_of_the_other_origins_log_are_exported_and_verified() {
     let (rig, first) = (Rig::new(), clip(2));
     let second = remuxed(&Footage::shoot(&rig, 1), "-vf negate -c:v libx264 -f mpegts");
     let second = &second[second.chunks(188).position(|it| it[1..3] == [0x40, 0]).unwrap() * 188..];
-    record_pair(&rig, &[&first], &[second]);
+    record(&rig, &first, "--key key");
+    fs::rename(rig.path("data"), rig.path("a")).unwrap();
+    record_later(&rig, second, "--key key");
+    fs::rename(rig.path("data"), rig.path("b")).unwrap();
     let sent = ["a", "b"].map(|it| rig.output_of(&format!("export {it} --rendition 0")));
     fs::rename(rig.path("a/log"), rig.path("b/rewind")).unwrap();
-    assert!(rig.output_of("export b") == second);
+    let whole = [&sent[0], second].concat();
+    assert!(rig.output_of("export b") == whole);
     rig.output_of("export b --output match.ts");
-    assert!(fs::read(rig.path("match-2.ts")).unwrap() == sent[0]);
+    assert!(fs::read(rig.path("match.ts")).unwrap() == whole);
     assert!(rig.output_of("export b --rendition 0") == sent.concat());
 
     fs::create_dir(rig.path("c")).unwrap();

@@ -194,6 +194,36 @@ fn a_server_that_returns_gets_the_recordings_of_matches_that_ran_while_it_was_aw
 }
 
 #[test]
+fn a_recording_that_is_being_copied_to_the_other_server_is_deleted_once_that_has_stopped() {
+    let rig = Rig::new();
+    let (pair, footage) = (Pair::new(&rig, 76), Footage::shoot(&rig, 1));
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    on_both(&a, "PUT", "/api/streams/derby");
+    drop(b);
+    let derby = a.ok("GET", "/api/streams/derby", "");
+    let folder = rig.path(text(&derby["recording"])).canonicalize().unwrap();
+    let _encoder = go_live(&a.process, || footage.publisher(text(&derby["publish"]["main"])));
+    wait_until("it has begun", || folder.join("bill.json").exists());
+    a.ok("POST", "/api/streams/derby/end", "");
+    let is_open = || {
+        let files = fs::read_dir(format!("/proc/{}/fd", a.process.child.id())).unwrap().flatten();
+        files.flat_map(|it| it.path().read_link()).any(|it| it == folder.join("lock"))
+    };
+    wait_until("its origin has ended", || !is_open());
+
+    // The other cannot open its folder, so the copy goes on waiting.
+    fs::create_dir_all(rig.path("b/streams/derby")).unwrap();
+    let lock = fs::File::create(rig.path("b/streams/derby/lock")).unwrap();
+    lock.lock().unwrap();
+    let b = pair.start("b");
+    wait_until("the copy has begun", is_open);
+    // Its own deletion would change the list again.
+    drop(b);
+    a.ok("DELETE", &(path_of(&derby) + "?recording=delete"), "");
+    wait_until("the recording is gone", || !folder.exists());
+}
+
+#[test]
 fn an_earlier_deletion_spares_a_recording_that_an_old_disk_made_under_the_same_name() {
     let rig = Rig::new();
     let pair = Pair::new(&rig, 9);
@@ -353,10 +383,10 @@ fn an_origin_on_an_empty_disk_gets_its_bill_back_from_the_other() {
     lose_disk("a", "b");
     let _first = start(&flags);
     wait_until("it has its part back", || has_bill("a"));
-    for (folders, played) in [("a", 12_345.0), ("b", 0.0), ("a b", 12_345.0)] {
+    for folders in ["a", "b", "a b"] {
         let report = rig.output_of(&format!("report {folders} --json"));
         let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
-        assert_eq!(report["played_bytes"], played, "{folders}");
+        assert_eq!(report["played_bytes"], 12_345.0, "{folders}");
     }
 }
 

@@ -138,6 +138,43 @@ fn a_track_that_is_left_out_is_named_in_a_warning() {
 }
 
 #[test]
+fn sound_before_a_files_first_picture_is_named_in_a_warning() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 60 {H264} -c:a aac"), "match.mkv");
+    let whole = rig.path("match.mkv").display().to_string();
+    let delayed = format!("-itsoffset 2 -i {whole} -i {whole} -map 0:v -map 1:a -c copy");
+    let fragments = "-movflags empty_moov+default_base_moof -frag_duration 200000";
+    let cases = [
+        ("a.mkv", "", ""),
+        ("b.ts", "", ""),
+        ("c.mp4", fragments, ""),
+        ("d.mkv", "", "--ladder 300kbit"),
+    ];
+    for (name, muxing, flags) in cases {
+        let (rig, mut copy) = (Rig::new(), ffmpeg(&format!("{delayed} {muxing}")));
+        assert!(copy.arg(rig.path(name)).status().unwrap().success());
+        let origin = rig.spawn(&format!("{ORIGIN} --input {name} {flags}"));
+        origin.wait_to_say("s of sound before the file's first keyframe");
+    }
+}
+
+#[test]
+fn marks_on_tracks_of_sound_are_named_in_a_warning() {
+    for (name, first, second, flags) in [
+        ("match.mkv", "0", "default", ""),
+        ("match.mkv", "default", "comment", ""),
+        ("match.ts", "visual_impaired", "0", "--repackage"),
+    ] {
+        let (rig, marks) =
+            (Rig::new(), format!("-disposition:a:0 {first} -disposition:a:1 {second}"));
+        let sound = format!("-map 1 -map 1 -c:a aac -metadata:s:a language=eng {marks}");
+        record(&rig, &format!("-t 20 -map 0 {H264} {sound}"), name);
+        let origin = rig.spawn(&format!("{ORIGIN} --input {name} {flags}"));
+        origin.wait_to_say("does not reach viewers: the marks that tell its tracks of sound apart");
+    }
+}
+
+#[test]
 fn a_ladder_warns_that_it_loses_the_emsg_cues_of_a_file() {
     let rig = Rig::new();
     record(&rig, &format!("-t 60 {H264} -movflags frag_keyframe+empty_moov"), "match.mp4");

@@ -38,24 +38,39 @@ impl<'a> Request<'a> {
 }
 
 /// Gives `visit` each request in these files, and returns how many lines were too damaged to have one.
-/// Lines that a file has in common with the start of another are a copy, and count once.
+/// Where a file runs into the start of another, and they agree until either ends, those lines count once.
 pub fn read(paths: &[PathBuf], mut visit: impl FnMut(Request<'_>)) -> Result<u64> {
-    let (mut first_lines, mut damaged) = (Vec::new(), 0);
+    let named = |path: &Path| path.display().to_string();
+    let mut logs = Vec::new();
     for path in paths {
-        let mut read_one = || {
-            let mut lines = lines_of(path)?.peekable();
-            let Some(first) = lines.peek().and_then(|it| it.as_ref().ok()).cloned() else {
-                return Ok(lines.next().transpose().map(|_| 0)?);
-            };
-            let copies = first_lines.iter().filter(|(_, line)| *line == first);
-            let copies =
-                copies.map(|&(it, _): &(&Path, _)| lines_of(it)).collect::<io::Result<_>>()?;
-            first_lines.push((path, first));
-            read_lines(lines, copies, &mut visit)
-        };
-        damaged += read_one().with_context(|| path.display().to_string())?;
+        let first_line = lines_of(path).and_then(|mut it| it.next().transpose());
+        let first_line = first_line.with_context(|| named(path))?;
+        logs.extend(first_line.map(|first_line| Log { path, first_line }));
     }
-    Ok(damaged)
+    let read_one =
+        |nth: usize| read_log(&logs, nth, &mut visit).with_context(|| named(logs[nth].path));
+    (0..logs.len()).map(read_one).sum()
+}
+
+struct Log<'a> {
+    path: &'a Path,
+    first_line: Vec<u8>,
+}
+
+impl Log<'_> {
+    /// Whether it begins with what `other` has from the line at this `place` on.
+    fn overlaps(&self, other: &Self, place: usize) -> io::Result<bool> {
+        // Two requests may have the same line, and a rotation may fall between them.
+        let mut is_proven = place == 0;
+        for (ours, theirs) in lines_of(self.path)?.zip(lines_of(other.path)?.skip(place)) {
+            let (ours, theirs) = (ours?, theirs?);
+            if !(ours.starts_with(&theirs) || theirs.starts_with(&ours)) {
+                return Ok(false);
+            }
+            is_proven |= ours != self.first_line;
+        }
+        Ok(is_proven)
+    }
 }
 
 type Line = io::Result<Vec<u8>>;
@@ -69,25 +84,31 @@ fn lines_of(path: &Path) -> io::Result<impl Iterator<Item = Line> + use<>> {
     Ok(text.split(b'\n'))
 }
 
-fn read_lines(
-    lines: impl Iterator<Item = Line>,
-    mut copies: Vec<impl Iterator<Item = Line>>,
-    visit: &mut impl FnMut(Request<'_>),
-) -> Result<u64> {
+/// A copy that was made while nginx wrote may end within the path.
+fn are_alike(one: &[u8], other: &[u8]) -> bool {
+    let figures = |line| {
+        let text = String::from_utf8_lossy(line);
+        Vec::from_iter(requests_in(&text).iter().map(|it| (it.unix_s, it.bytes)))
+    };
+    one == other
+        || ((one.starts_with(other) || other.starts_with(one)) && figures(one) == figures(other))
+}
+
+/// Reads the `nth` of the `logs`, less the lines that it leaves to another.
+fn read_log(logs: &[Log], nth: usize, visit: &mut impl FnMut(Request<'_>)) -> Result<u64> {
+    let (own, mut copies) = (&logs[nth], Vec::new());
     let (mut sound, mut damaged) = (0, 0);
-    for line in lines {
+    for (place, line) in lines_of(own.path)?.enumerate() {
         let line = line?;
+        for (rank, other) in logs.iter().enumerate().filter(|(_, it)| it.first_line == line) {
+            let goes_first = line != own.first_line || (place == 0 && rank < nth);
+            if goes_first && other.overlaps(own, place)? {
+                copies.push(lines_of(other.path)?);
+            }
+        }
+        copies.retain_mut(|it| matches!(it.next(), Some(Ok(it)) if are_alike(&it, &line)));
         let text = String::from_utf8_lossy(&line);
         let requests = requests_in(&text);
-        // A copy that was made while nginx wrote may end within the path.
-        let is_alike = |other: &str| {
-            let (theirs, figures) = (requests_in(other), |it: &Request| (it.unix_s, it.bytes));
-            theirs.iter().map(figures).eq(requests.iter().map(figures))
-                && (other.starts_with(&*text) || text.starts_with(other))
-        };
-        copies.retain_mut(
-            |it| matches!(it.next(), Some(Ok(it)) if is_alike(&String::from_utf8_lossy(&it))),
-        );
         sound += requests.len();
         damaged += u64::from(requests.is_empty() && !text.trim().is_empty());
         requests.into_iter().filter(|_| copies.is_empty()).for_each(&mut *visit);
@@ -148,6 +169,18 @@ mod tests {
             assert_eq!(total(&[&early, &late, &late]).unwrap().0, 321, "{end}");
             assert_eq!(total(&[&late, &early]).unwrap().0, 321, "{end}");
         }
+    }
+
+    #[test]
+    fn logs_that_overlap_count_once_but_two_requests_with_one_line_count_twice() {
+        let lines = [1, 2, 4, 8, 8, 16, 32].map(|it| format!("1800000000.001 200 {it} HIT /a\n"));
+        let (early, late) = (lines[..5].concat(), lines[2..].concat());
+        let within = lines[1..4].concat();
+        assert_eq!(total(&[&early, &late]).unwrap().0, 71);
+        assert_eq!(total(&[&late, &within, &early, &late]).unwrap().0, 71);
+        assert_eq!(total(&[lines[..4].concat(), lines[4..].concat()]).unwrap().0, 71);
+        let other_edge = [&lines[0][..], &lines[6]].concat();
+        assert_eq!(total(&[lines.concat(), other_edge]).unwrap().0, 71 + 33);
     }
 
     #[test]

@@ -225,7 +225,7 @@ mod tests {
         assert_eq!(parts.total().sent_bytes, 12);
     }
 
-    /// Release 0.5 may or may not have gone on from such a part, and nothing stored tells which. See `docs/reference/limits.md`.
+    /// Release 0.5 may or may not have gone on from such a part, and nothing stored tells which. See `docs/limits.md`.
     #[test]
     fn an_undated_replay_of_release_0_6_is_added_to_a_bill_of_release_0_5() {
         let (mut parts, mut replayed) = (Parts::default(), Summary::default());

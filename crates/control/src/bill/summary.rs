@@ -375,6 +375,17 @@ mod tests {
     }
 
     #[test]
+    fn a_pair_bills_its_viewers_once_though_the_standby_hears_them_and_has_every_generation() {
+        let bill_of = |is_active| {
+            let mut tally = Tally::default();
+            tally.add(&crate::samples::snapshot(is_active), TimeDelta::secs(1));
+            tally.summary
+        };
+        let both = bill_of(true).plus(bill_of(false));
+        assert_eq!((both.viewer_ms, both.played_bytes), (10_000, 10_000_000));
+    }
+
+    #[test]
     fn a_servers_savings_are_the_sum_of_its_matches_though_one_has_saved_nothing() {
         let of =
             |played_bytes, sent_bytes| Summary { played_bytes, sent_bytes, ..Summary::default() };

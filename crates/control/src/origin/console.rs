@@ -67,10 +67,12 @@ impl Console {
     /// A replay lasts until `watch_other` says that the other origin is on air.
     pub fn run(
         mut self,
-        server: &mut Server,
+        mut server: Server,
         stop: &Stop,
         watch_other: impl FnOnce() -> Option<Receiver<()>>,
     ) -> Result<()> {
+        // It is dropped before the console, which must tell what closing its log finds.
+        let server = &mut server;
         let end_alone = Arc::<AtomicBool>::default();
         signal_hook::flag::register(signal_hook::consts::SIGUSR1, end_alone.clone())?;
         server.run(|server| {

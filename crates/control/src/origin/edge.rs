@@ -254,6 +254,10 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
             "player_servers",
             servers_in_order(&link.origin, link.standby.as_deref(), 256, ASKED_LAST),
         ),
+        (
+            "waiting_servers",
+            servers_in_order(&link.origin, link.standby.as_deref(), 512, STAYS_FIRST),
+        ),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
@@ -418,6 +422,16 @@ mod tests {
         assert_eq!(rates, [25_000, 75_000, 0].map(Rate::bytes_per_sec));
         assert_eq!(draw.fetched, usage);
         assert_eq!(draw.read(0.5, &stats, &stats), [12_500, 37_500, 0].map(Rate::bytes_per_sec));
+    }
+
+    #[test]
+    fn a_standby_claims_no_offload() {
+        let offloads = [true, false].map(|is_active| {
+            let (snapshot, mut reading) = (crate::samples::snapshot(is_active), Reading::default());
+            EdgeMeter::default().read(TimeDelta::secs(1), (&snapshot, 1.0), &mut reading);
+            reading.figure("offload_ratio")
+        });
+        assert_eq!(offloads, [Some(1.0), None]);
     }
 
     #[test]

@@ -207,7 +207,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
         renewals,
         public_status,
     )
-    .run(&mut server, &stop, || args.standby.other().map(|it| next_broadcast::watch(&link, &it)))
+    .run(server, &stop, || args.standby.other().map(|it| next_broadcast::watch(&link, &it)))
 }
 
 pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {

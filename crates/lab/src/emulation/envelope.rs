@@ -35,17 +35,22 @@ pub struct Route {
 }
 
 impl Route {
-    /// The host's process if it is on this machine, and otherwise the tunnel.
+    /// The host's process if it is known to be on this machine, and otherwise the tunnel.
     pub fn next_hop(&self, host: HostId) -> SocketAddr {
         match &self.cluster {
             Some(ClusterConfig { header, placement, inlet })
-                if placement.machine_of(host) != header.machine =>
+                if placement.machine_of(host) != header.machine
+                    || header.is_dealt && self.directory.packs.is_viewer(host) =>
             {
                 *inlet
             }
-            _ => (self.directory.address_of(host))
-                .expect("a run has fewer hosts than loopback has addresses"),
+            _ => self.local_address(host),
         }
+    }
+
+    /// Where the host's process listens, if it is on this machine.
+    pub fn local_address(&self, host: HostId) -> SocketAddr {
+        self.directory.address_of(host).expect("a run has fewer hosts than loopback has addresses")
     }
 }
 

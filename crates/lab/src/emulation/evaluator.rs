@@ -13,13 +13,12 @@ use super::origin_logs::{self, Logged};
 use super::record::Record;
 use super::trace::{MachineRow, Trace, ViewerRow};
 use crate::metrics::{Ledger, Metrics, ViewerSession};
-use crate::network::{HostId, HostKind, Placement, World};
+use crate::network::{HostId, HostKind, World};
 use crate::observation::{Stamped, ViewerObservation};
 use crate::report::{Report, Run};
 
 pub struct Evaluator<'w> {
     world: &'w World,
-    placement: Placement,
     ledger: Ledger,
     tally: Tally,
 }
@@ -48,20 +47,14 @@ impl Tally {
 impl<'w> Evaluator<'w> {
     /// Begins with the record of the origin's machine, and with all that was `logged`. Every play
     /// is checked against those.
-    pub fn new(
-        world: &'w World,
-        machines: u32,
-        mut first: Record,
-        logged: BTreeSet<Logged>,
-    ) -> Self {
+    pub fn new(world: &'w World, mut first: Record, logged: BTreeSet<Logged>) -> Self {
         let mut ledger = Ledger::new(&world.scenario, Fidelity::REAL.block_limit);
         ledger.renditions.iter_mut().for_each(|it| it.source = it.source.as_video());
         for (at, seen) in in_order(&mut first.origin) {
             ledger.observe(at, seen);
         }
         origin_logs::enter(&logged, world, &mut ledger);
-        let placement = Placement::new(world, machines);
-        let mut evaluator = Self { world, placement, ledger, tally: Tally::default() };
+        let mut evaluator = Self { world, ledger, tally: Tally::default() };
         evaluator.add(evaluator.judge(0, first));
         evaluator
     }
@@ -86,7 +79,7 @@ impl<'w> Evaluator<'w> {
                 session.observe(at, seen, ledger, &mut tally.metrics);
             }
             let outcome = session.close(ended, ledger, &mut tally.metrics);
-            let row = |outcome| ViewerRow::new(world, self.placement, host, &seen_of, outcome);
+            let row = |outcome| ViewerRow::new(world, machine, host, &seen_of, outcome);
             tally.trace.viewers.extend(outcome.map(row));
         }
         tally.trace.machines.extend(MachineRow::all_of(machine, &record));
@@ -135,6 +128,7 @@ impl<'w> Evaluator<'w> {
             ("viewers_per_process", json!(costs().map(|cost| cost.viewers_per_process).max())),
             ("load", json!(load)),
             ("server_costs", json!(self.servers())),
+            ("browsers", json!(Vec::from_iter(self.tally.rest.screens.values()))),
         ];
         Run {
             why: None,

@@ -26,6 +26,14 @@ impl MachineUse {
         Self::parse(&read("/proc/stat"), &read("/proc/net/snmp"), ticks_per_second)
     }
 
+    /// The share of the time since an `earlier` sample in which its cores were not free.
+    pub fn busy_since(&self, earlier: &Self) -> f64 {
+        let busy = |it: &Self| it.computing_s + it.kernel_s + it.stolen_s;
+        let free = |it: &Self| it.idle_s + it.disk_s;
+        let (busy, free) = (busy(self) - busy(earlier), free(self) - free(earlier));
+        if busy > 0.0 { busy / (busy + free.max(0.0)) } else { 0.0 }
+    }
+
     fn parse(stat: &str, snmp: &str, ticks_per_second: f64) -> Self {
         let mut seconds = stat.split_whitespace().skip(1).map(|it| it.parse().unwrap_or(0.0));
         let [user, nice, system, idle, iowait, irq, softirq, steal] =

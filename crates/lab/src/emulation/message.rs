@@ -10,6 +10,7 @@ use swarmcast_proto::Instant;
 use super::envelope::Directory;
 use super::load::{Lateness, Usage};
 use super::machines::ClusterConfig;
+use super::screen::Screen;
 use crate::metrics::Traffic;
 use crate::network::HostId;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
@@ -25,6 +26,8 @@ pub struct WorkerSetup {
     pub directory: Directory,
     /// The `swarmcast` that the servers run.
     pub program: PathBuf,
+    /// The page that they serve, if they serve one.
+    pub player: Option<PathBuf>,
     /// The folder for the servers' files.
     pub servers: PathBuf,
     /// `None` if this machine is the only one.
@@ -82,6 +85,10 @@ pub enum Notification {
         host: u32,
         predecessors: u32,
         seen: Stamped<ViewerObservation>,
+    },
+    Screen {
+        host: u32,
+        screen: Screen,
     },
     Reading(Reading),
     Usage(Usage),

@@ -21,6 +21,7 @@ mod packs;
 mod process;
 mod process_group;
 mod record;
+mod screen;
 mod server_folder;
 mod trace;
 pub mod worker;
@@ -38,7 +39,7 @@ use server_folder::ServerFolder;
 
 use crate::network::World;
 use crate::report::Report;
-use crate::scenario::{Group, Nat, Scenario};
+use crate::scenario::{Group, Nat, Scenario, Transport};
 
 /// How to run a scenario over real sockets.
 #[derive(Clone, Debug, clap::Args)]
@@ -50,6 +51,9 @@ pub struct Options {
     /// The swarmcast program that the servers run [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     pub program: Option<PathBuf>,
+    /// The page for the scenario's browsers, which are real Chromiums: web/dist, after `make web`
+    #[arg(long, value_name = "DIR", value_parser = |path: &str| fs::canonicalize(path))]
+    pub player: Option<PathBuf>,
     /// Where to keep the servers' files while the run lasts [default: the temporary folder]
     #[arg(long, value_name = "DIR")]
     pub disk: Option<PathBuf>,
@@ -64,8 +68,11 @@ pub enum RunError {
     /// The user asked for it to stop.
     #[error("interrupted; every process has been stopped")]
     Interrupted,
-    /// The scenario has browsers, which only the simulator models.
-    #[error("transport = \"webrtc\" is only simulated; `make crowd` runs real browsers")]
+    /// The scenario has browsers that real ones cannot play.
+    #[error(
+        "real browsers need --player, and their groups must come last, with transport = \"webrtc\", \
+         nat = \"none\" and no tickets; `swarmcast-lab sim` takes others"
+    )]
     Browsers,
     /// The scenario uses this key or kind of fault, which only the simulator models.
     #[error("`{0}` is only simulated; use `swarmcast-lab sim`")]
@@ -94,6 +101,12 @@ pub enum RunError {
     /// The socket to the other machines failed.
     #[error("cannot reach the other hosts any more: {0}")]
     InterHostTunnel(io::Error),
+    /// A viewer is due, and it is not known which machine plays it.
+    #[error("the last host has stopped dealing viewers; with --deal, it must last the whole run")]
+    NoDealer,
+    /// The options or the record do not allow viewers to be dealt.
+    #[error("with --deal, {0}")]
+    Deal(&'static str),
     /// The record cannot be read or written.
     #[error("cannot keep the record: {0}; choose another folder with --record")]
     Record(io::Error),
@@ -102,7 +115,7 @@ pub enum RunError {
 /// Runs `scenario`, which was parsed from `text`. The nodes' processes are copies of this program,
 /// which must answer the argument [`worker::COMMAND`] by calling [`worker::run`].
 pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report, RunError> {
-    let world = native_world_of(scenario)?;
+    let world = world_of(scenario, options)?;
     let folder = match (&options.keep, &options.disk) {
         (Some(path), _) => fs::create_dir(path).and_then(|()| ServerFolder::kept(path, scenario)),
         (_, Some(parent)) => ServerFolder::temporary(parent, scenario),
@@ -111,7 +124,7 @@ pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report,
     let mut folder = folder.map_err(RunError::Disk)?;
     let record = Orchestrator::new(&world, text, options, &mut folder, None)?.run()?;
     let logged = origin_logs::read(&world, &[folder.path().into()])?;
-    Ok(Evaluator::new(&world, 1, record, logged).finish().0)
+    Ok(Evaluator::new(&world, record, logged).finish().0)
 }
 
 /// Runs this machine's share of `scenario`, and leaves a record for [`machines::merge`].
@@ -121,13 +134,13 @@ pub fn run_share(
     options: &Options,
     share: &Share,
 ) -> Result<(), RunError> {
-    let (world, path) = (native_world_of(scenario)?, format!("servers-{}", share.host));
+    let (world, path) = (world_of(scenario, options)?, format!("servers-{}", share.host));
     let mut folder =
         ServerFolder::kept(&share.record.join(path), scenario).map_err(RunError::Disk)?;
     Orchestrator::new(&world, text, options, &mut folder, Some(share))?.run().map(drop)
 }
 
-fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
+fn world_of(scenario: &Scenario, options: &Options) -> Result<World, RunError> {
     let any_group = |uses: fn(&Group) -> bool| scenario.groups.iter().any(uses);
     let only_simulated = [
         ("cores", scenario.origin.cores.is_some()),
@@ -143,5 +156,11 @@ fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
     if let Some((key, _)) = only_simulated.into_iter().find(|(_, is_used)| *is_used) {
         return Err(RunError::OnlySimulated(key));
     }
-    Some(World::new(scenario)).filter(|world| !world.has_tabs()).ok_or(RunError::Browsers)
+    let can_be_real = |group: &Group| {
+        (group.transport, group.nat, group.per_address) == (Transport::WebRtc, Nat::None, 1)
+            && options.player.is_some()
+            && !scenario.origin.tickets
+    };
+    let mut browsers = scenario.groups.iter().skip_while(|group| group.transport == Transport::Udp);
+    browsers.all(can_be_real).then(|| World::new(scenario)).ok_or(RunError::Browsers)
 }

@@ -19,9 +19,7 @@ use super::process_group::ProcessGroup;
 use super::record::{Incarnation, Record};
 use super::server_folder::ServerFolder;
 use super::{Options, RunError};
-use crate::network::{
-    Action, Change, HostId, HostKind, Outages, Placement, TrafficCounters, World,
-};
+use crate::network::{Action, Change, HostId, Outages, Placement, TrafficCounters, World};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::process::find_program;
 use crate::scenario::{MachineFault, MachineFaultKind, MachineFaults};
@@ -36,6 +34,8 @@ const LEAST_SLEEP: TimeDelta = TimeDelta::millis(16);
 const LAST_NOTIFICATIONS: TimeDelta = TimeDelta::secs(5);
 /// A viewer that wakes from a pause is behind with its packets through no fault of the machine's.
 const WAKING: TimeDelta = TimeDelta::millis(500);
+/// A machine gives the run up after waiting this long for a round of the deal.
+const PATIENCE_WITH_DEALER: TimeDelta = TimeDelta::secs(20);
 
 /// Dropping it stops every process.
 pub struct Orchestrator<'w> {
@@ -49,7 +49,6 @@ pub struct Orchestrator<'w> {
     part: Option<Part>,
     /// This machine's place, and how many there are.
     place: (u32, u32),
-    placement: Placement,
     began: Instant,
     interrupted: Arc<AtomicBool>,
     /// Keeps other runs on this machine from choosing the same port.
@@ -108,9 +107,13 @@ impl<'w> Orchestrator<'w> {
         let program = find_program(options.program.as_deref()).map_err(RunError::Program)?;
         let place = share.map_or((0, 1), |share| (share.host, share.hosts.count()));
         let placement = Placement::new(world, place.1);
-        let packs = Packs::new(world, placement, options.viewers_per_process);
+        let is_dealt = share.is_some_and(|share| share.deal);
+        if is_dealt && options.viewers_per_process.get() == 1 {
+            return Err(RunError::Deal("--viewers-per-process must be over 1"));
+        }
+        let packs = Packs::new(world, placement, options.viewers_per_process, is_dealt);
         let (directory, digest) = (Directory { port, packs }, RecordHeader::digest(text, seed));
-        let join = |share| Part::join(share, placement, digest, directory, is_interrupted);
+        let join = |share| Part::join(share, world, digest, directory, is_interrupted);
         let part = share.map(join).transpose()?;
         let zero = part.as_ref().map_or_else(|| clock::now() + HEAD_START, |part| part.zero);
         let setup = WorkerSetup {
@@ -119,6 +122,7 @@ impl<'w> Orchestrator<'w> {
             zero_us: zero.as_micros(),
             directory,
             program,
+            player: options.player.clone().filter(|_| world.has_tabs()),
             servers: folder.path().into(),
             cluster: part.as_ref().map(|part| part.cluster.clone()),
         };
@@ -132,7 +136,6 @@ impl<'w> Orchestrator<'w> {
             record: Record::default(),
             part,
             place,
-            placement,
             began: clock.now(),
             interrupted,
             _reservation: reservation,
@@ -224,6 +227,9 @@ impl<'w> Orchestrator<'w> {
                     let lags = self.record.lags_at(self.clock.now());
                     lags.frame_us = lags.frame_us.max(worst_us);
                 }
+                Notification::Screen { host, screen } => {
+                    self.record.screens.insert(host, screen);
+                }
                 Notification::Reading(reading) => self.take_reading(&reading),
                 Notification::Usage(_) | Notification::Done => {}
             }
@@ -240,8 +246,25 @@ impl<'w> Orchestrator<'w> {
         }
     }
 
+    /// Whether this machine plays `host`. It waits for a round of the deal that is late.
+    fn plays(&mut self, host: HostId) -> Result<bool, RunError> {
+        let mut since = None;
+        loop {
+            if let Some(plays) = self.part.as_ref().map_or(Some(true), |part| part.plays(host)) {
+                return Ok(plays);
+            }
+            let now = self.clock.now();
+            if now - *since.get_or_insert(now) > PATIENCE_WITH_DEALER {
+                return Err(RunError::NoDealer);
+            }
+            self.listen(now + LEAST_SLEEP)?;
+        }
+    }
+
     fn act(&mut self, Action { at, host, change }: Action) -> Result<(), RunError> {
-        if self.placement.machine_of(host) != self.place.0 {
+        // A browser is spared the faults, and watches from its first start to the end.
+        let is_tab = self.world.is_tab(host);
+        if is_tab && self.hosts[host.index()].starts > 0 || !self.plays(host)? {
             return Ok(());
         }
         let now = self.clock.now().min(self.world.scenario.end());
@@ -250,7 +273,7 @@ impl<'w> Orchestrator<'w> {
         if let Some(operation) = self.operation_for(now, host, change) {
             self.process_group.carry_out(host, operation).map_err(RunError::Process)?;
         }
-        if let HostKind::Viewer { .. } = self.world.host(host).kind {
+        if self.world.group_of(host).is_some() && !is_tab {
             self.follow_viewer(now, host, change);
         } else if let Change::CrashOrigin(disk) = change {
             // Only now is it certain to do nothing more, and to have told all that it did.

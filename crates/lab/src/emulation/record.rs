@@ -10,6 +10,7 @@ use swarmcast_proto::Instant;
 
 use super::load::{Cost, Lags, Usage};
 use super::machine_use::MachineUse;
+use super::screen::Screen;
 use crate::metrics::Traffic;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 
@@ -24,6 +25,8 @@ pub struct Record {
     pub standby: Vec<Stamped<OriginObservation>>,
     /// The most that each server used, by host and then by when it started.
     pub servers: BTreeMap<(u32, i64), Usage>,
+    /// The latest of each real browser, by host.
+    pub screens: BTreeMap<u32, Screen>,
     /// A file holds these in a form of its own.
     #[serde(skip)]
     pub sessions: Sessions,
@@ -87,6 +90,7 @@ impl Record {
     pub fn append(&mut self, part: Self) {
         self.origin.extend(part.origin);
         self.standby.extend(part.standby);
+        self.screens.extend(part.screens);
         for (key, usage) in part.servers {
             self.servers.entry(key).or_default().raise_to(usage);
         }

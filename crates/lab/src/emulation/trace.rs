@@ -9,7 +9,7 @@ use swarmcast_proto::Instant;
 use super::load::Load;
 use super::record::{Record, SessionRecord};
 use crate::metrics::SessionOutcome;
-use crate::network::{HostId, Placement, World};
+use crate::network::{HostId, World};
 use crate::observation::{Contact, ViewerObservation};
 
 /// One viewer. Times are seconds into the run, and are missing if the thing never happened.
@@ -39,7 +39,7 @@ fn seconds(at: Instant) -> f64 {
 impl ViewerRow {
     pub fn new(
         world: &World,
-        placement: Placement,
+        machine: u32,
         host: HostId,
         session: &SessionRecord,
         outcome: SessionOutcome,
@@ -50,7 +50,7 @@ impl ViewerRow {
         };
         Self {
             host: host.0,
-            machine: placement.machine_of(host),
+            machine,
             region: world.host(host).region,
             upload_kbps: world.host(host).upload.as_bytes_per_sec() / 125,
             asked: seconds(outcome.asked),

@@ -30,6 +30,11 @@ impl Placement {
         self.machines - self.reserved
     }
 
+    /// The place in the list of the first machine that plays viewers. All after it do too.
+    pub fn first_for_viewers(self) -> u32 {
+        self.reserved
+    }
+
     /// The place in the list, from 0, of the machine that plays `host`.
     #[inline]
     pub fn machine_of(self, host: HostId) -> u32 {

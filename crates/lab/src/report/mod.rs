@@ -1,4 +1,4 @@
-//! The figures of one run, and the ways of showing them. `docs/contributor/scenarios.md` defines each one.
+//! The figures of one run, and the ways of showing them. `docs/contributor/scenarios.md` defines the main ones.
 //!
 //! A figure is `None`, and `null` in JSON, when it is infinite or there was nothing to measure.
 

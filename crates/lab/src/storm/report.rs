@@ -1,4 +1,4 @@
-//! One report from the records of all the parts. `docs/contributor/storm.md` defines each figure.
+//! One report from the records of all the parts. `docs/contributor/storm.md` defines the main figures.
 
 use std::collections::BTreeMap;
 use std::path::Path;

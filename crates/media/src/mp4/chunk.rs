@@ -10,7 +10,7 @@ use crate::bytes::{take_u32, take_uint};
 use crate::frame::TICKS_PER_S;
 
 /// A run can claim any number of samples in a few bytes.
-const MAX_SAMPLES: usize = 4_096;
+pub(super) const MAX_SAMPLES: usize = 4_096;
 /// A longer chunk has a jump in its timestamps.
 const MAX_DURATION: Duration = Duration::from_secs(30);
 /// Thousands of years, and small enough that sums of times cannot overflow.
@@ -28,7 +28,7 @@ pub(super) const DATA_OFFSET: u32 = 0x01;
 pub(super) const FIRST_SAMPLE_FLAGS: u32 = 0x04;
 pub(super) const SAMPLE_DURATION: u32 = 0x100;
 pub(super) const SAMPLE_SIZE: u32 = 0x200;
-const SAMPLE_FLAGS: u32 = 0x400;
+pub(super) const SAMPLE_FLAGS: u32 = 0x400;
 pub(super) const COMPOSITION_OFFSET: u32 = 0x800;
 /// A sample's flag.
 pub(super) const NON_SYNC: u32 = 0x01_0000;

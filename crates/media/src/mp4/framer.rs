@@ -2,8 +2,9 @@
 
 use super::boxes::{self, FourCc};
 use super::silence::Silence;
-use super::{Chunk, Init};
+use super::{Chunk, Init, listed_samples};
 use crate::Damage;
+use crate::frame::Language;
 
 /// Four seconds in one chunk at 60 Mbit/s.
 const MAX_MDAT_BYTES: u64 = 32 << 20;
@@ -34,9 +35,9 @@ pub struct Framer {
     has_bad_init: bool,
     /// The `emsg` boxes for the next chunk.
     event_boxes: Vec<u8>,
-    /// With this, all but the video and the audio track of this index are removed, from the next keyframe on.
+    /// With this, all but the video and the audio track of this index and language are removed, from the next keyframe on.
     /// So is either of those, while it has stopped.
-    pub only_audio: Option<usize>,
+    pub only_audio: Option<(usize, Option<Language>)>,
     silence: Silence,
     pub damage: Damage,
 }
@@ -84,6 +85,19 @@ impl Framer {
         }
     }
 
+    /// The same for an encoder's own output, whose first samples may be [in its `moov`](listed_samples).
+    pub fn next_of_encoder(&mut self) -> Option<Unit> {
+        let unit = self.next_unit()?;
+        if let (Unit::Init, Some(init)) = (&unit, &mut self.init)
+            && listed_samples::are_in(&init.bytes)
+        {
+            self.opening = listed_samples::as_moof(&init.bytes).map(|it| (*b"moof", it));
+            self.has_bad_init |= self.opening.is_none();
+            init.bytes = listed_samples::removed_from(&init.bytes);
+        }
+        Some(unit)
+    }
+
     fn accept(&mut self, kind: FourCc, whole: Vec<u8>) -> Option<Unit> {
         if &kind == b"emsg" {
             if (self.event_boxes.len() + whole.len()) as u64 > MAX_OTHER_BOX_BYTES {
@@ -103,7 +117,7 @@ impl Framer {
             (b"ftyp", b"moov") => {
                 self.init = Init::parse_with(
                     bytes,
-                    self.only_audio.unwrap_or(0),
+                    self.only_audio.unwrap_or_default(),
                     self.only_audio.is_some(),
                 );
                 if let (Some(init), Some(_)) = (&mut self.init, self.only_audio) {

@@ -67,13 +67,13 @@ impl Init {
     /// `None` unless it is fragmented, and has video or audio. Its audio track is the one with this
     /// `audio_index`, or else the first.
     pub fn parse(bytes: Vec<u8>, audio_index: usize) -> Option<Self> {
-        Self::parse_with(bytes, audio_index, false)
+        Self::parse_with(bytes, (audio_index, None), false)
     }
 
     /// The same. Only a browser `needs_stand_in`, and all others pass over such a track.
     pub(super) fn parse_with(
         bytes: Vec<u8>,
-        audio_index: usize,
+        (audio_index, language): (usize, Option<Language>),
         needs_stand_in: bool,
     ) -> Option<Self> {
         let moov = boxes::find(&bytes, &[b"moov"])?;
@@ -89,7 +89,10 @@ impl Init {
             .take(MAX_TRACKS)
             .filter_map(|trak| Track::parse(trak, mvex, movie_timescale))
             .partition(|it| it.kind == Kind::Video);
-        let chosen = [video.first(), audio.get(audio_index).or(audio.first())];
+        let placed = audio.get(audio_index);
+        let spoken =
+            placed.into_iter().chain(&audio).find(|it| Some(it.language.canonical()) == language);
+        let chosen = [video.first(), spoken.or(placed).or(audio.first())];
         let tracks = Vec::from_iter(chosen.into_iter().flatten().cloned());
         let has_unplayed_tracks = traks.len() > video.len().min(1) + audio.len();
         (!tracks.is_empty()).then_some(Self { bytes, tracks, audio, has_unplayed_tracks })
@@ -224,7 +227,7 @@ fn id_after_flags(body: &[u8]) -> Option<u32> {
 }
 
 /// In `tkhd` and `mdhd`, the field that follows two dates.
-fn word_after_dates(mut body: &[u8]) -> Option<u32> {
+pub(super) fn word_after_dates(mut body: &[u8]) -> Option<u32> {
     let (version, _) = take_version_and_flags(&mut body)?;
     take_u32(&mut body.get(if version == 0 { 8 } else { 16 }..)?)
 }

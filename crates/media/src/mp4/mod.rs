@@ -8,6 +8,7 @@ mod framer;
 mod heard;
 mod holds;
 mod init;
+mod listed_samples;
 mod shift;
 mod silence;
 mod sound_files;

@@ -13,10 +13,14 @@ const CUE: &[u8] = b"\xfc\x30\x25\0\0\0\x01\x5f\x90\0\xff\xf0\x14\x05\0\0\0\x07\
 /// Four seconds from 8 s on, with two languages whose frames hold their numbers, and pictures that
 /// come in pairs in reverse. Each picture has a pair of caption bytes, which hold its place.
 pub(super) fn two_languages() -> Vec<Part> {
+    spelt([b"eng", b"fra"])
+}
+
+fn spelt(codes: [&[u8; 3]; 2]) -> Vec<Part> {
     let mut packager = Packager::default();
     let mut push = |item| packager.push(item).unwrap();
     push(Elementary::VideoConfig(0, h264::Config::parse(AVC_RECORD).unwrap()));
-    for (track, code) in (0..).zip([b"eng", b"fra"]) {
+    for (track, code) in (0..).zip(codes) {
         push(Elementary::AudioDeclared(track, Language::from_letters(*code).unwrap()));
         push(Elementary::AudioConfig(track, aac::Config::parse(AAC_RECORD).unwrap()));
     }
@@ -70,7 +74,8 @@ fn events(parts: &[Part]) -> Vec<(i64, TimedEvent)> {
 
 #[test]
 fn a_browser_is_given_one_language_and_changes_it_at_a_keyframe() {
-    let segments = in_a_browser(&two_languages(), |it, nth| it.choose_audio(usize::from(nth > 2)));
+    let segments =
+        in_a_browser(&two_languages(), |it, nth| it.choose_audio(usize::from(nth > 2), ""));
     let bytes = segments.iter().flat_map(|segment| match segment {
         Segment::Init { bytes, languages, .. } => {
             assert_eq!(languages, &["eng", "fra"]);
@@ -85,6 +90,29 @@ fn a_browser_is_given_one_language_and_changes_it_at_a_keyframe() {
     });
     let heard = samples(&Vec::from_iter(bytes), Kind::Audio);
     assert_eq!(Vec::from_iter(heard.iter().map(|it| it.2[0])), [[0; 50], [1; 50]].concat());
+}
+
+#[test]
+fn a_language_is_found_in_another_place_and_one_that_is_gone_leaves_the_place() {
+    let heard = |index, language: &'static str| {
+        let segments =
+            in_a_browser(&spelt([b"eng", b"fre"]), |it, _| it.choose_audio(index, language));
+        let bytes = segments.into_iter().flat_map(|segment| match segment {
+            Segment::Init { bytes, .. } | Segment::Chunk { bytes, .. } => bytes,
+            Segment::Captions { .. } | Segment::Event(_) => Vec::new(),
+        });
+        samples(&Vec::from_iter(bytes), Kind::Audio)[0].2[0]
+    };
+    assert_eq!([heard(0, "fra"), heard(2, "fra"), heard(1, "eng"), heard(1, "deu")], [1, 1, 0, 1]);
+    assert_eq!(heard(0, "fre"), 1);
+}
+
+#[test]
+fn a_browser_is_told_one_code_for_a_language_that_has_two() {
+    let segments = in_a_browser(&spelt([b"ger", b"wel"]), |_, _| {});
+    assert!(
+        matches!(&segments[0], Segment::Init { languages, .. } if languages == &["deu", "cym"])
+    );
 }
 
 #[test]
@@ -123,7 +151,7 @@ fn languages_and_cues_outlast_mpeg_ts_for_a_native_player_and_are_warned_of_if_i
     let again = read(TsHandling::Package, ts.clone()).unwrap();
     let [(ms, cue)] = &events(&again)[..] else { panic!("there should be one cue") };
     assert_eq!((*ms, cue.duration, &cue.data[9..36]), (2_000, Some(30 * 90_000), &CUE[9..36]));
-    let segments = in_a_browser(&again, |it, _| it.choose_audio(1));
+    let segments = in_a_browser(&again, |it, _| it.choose_audio(1, ""));
     assert!(
         matches!(&segments[0], Segment::Init { languages, .. } if languages == &["eng", "fra"])
     );

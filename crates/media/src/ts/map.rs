@@ -7,6 +7,7 @@ use crate::frame::Language;
 pub(super) const MAP_TABLE: u8 = 0x02;
 const HEADER_BYTES: usize = 8;
 const CRC_BYTES: usize = 4;
+const ISO_639_LANGUAGE: u8 = 0x0a;
 
 /// One whole section, however many packets it took.
 pub(crate) struct ProgramMap {
@@ -52,7 +53,19 @@ impl ProgramMap {
         })
     }
 
-    /// The codec of each of those.
+    /// Whether it offers a choice of sound, and marks any as an audio description or the like.
+    pub fn has_marked_sound(&self) -> bool {
+        let is_mark = |(tag, body): (u8, &[u8])| match (tag, body) {
+            (ISO_639_LANGUAGE, [_, _, _, audio_type, ..]) => *audio_type != 0,
+            // DVB's supplementary audio, whose class is 0 for the main sound.
+            (0x7f, [0x06, flags, ..]) => flags & 0x7c != 0,
+            _ => false,
+        };
+        let mut sounds = self.entries().filter(|it| SoundCodec::of(it.0, it.2).is_some());
+        self.sound_streams().count() > 1 && sounds.any(|it| tagged(it.2).any(is_mark))
+    }
+
+    /// The codec of each track of sound.
     pub fn sound_codecs(&self) -> impl Iterator<Item = SoundCodec> {
         self.entries()
             .filter_map(|(stream_type, _, descriptors)| SoundCodec::of(stream_type, descriptors))
@@ -158,7 +171,6 @@ fn tagged(mut descriptors: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
 }
 
 fn language_in(descriptors: &[u8]) -> Option<Language> {
-    const ISO_639_LANGUAGE: u8 = 0x0a;
     let (_, body) = tagged(descriptors).find(|&(tag, _)| tag == ISO_639_LANGUAGE)?;
     Language::from_letters(*body.first_chunk()?)
 }

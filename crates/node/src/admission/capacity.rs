@@ -1,9 +1,9 @@
 //! How many connections a second a server can take, found from how long its work waits.
 //!
 //! Delay shows a shortage whatever its cause: few cores, a slow machine, or callers who cost more
-//! than usual. Most of a join's work comes some seconds after it is accepted, so refusing
+//! than usual. Much of a join's work comes some seconds after it is accepted, so refusing
 //! only while the delay is high would let in far too many first. The delay steers a rate instead,
-//! by a controller with a proportional and an integral term. See journals 1081 and 1084.
+//! by a controller with a proportional and an integral term. See journals 1081, 1084 and 6350.
 
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -13,6 +13,10 @@ const TARGET_DELAY: TimeDelta = TimeDelta::millis(60);
 const RISE_PER_SEC: f64 = 0.2;
 /// ...or by this above the first limit, since it takes seconds to learn that it has gone too far.
 const CAUTIOUS_RISE_PER_SEC: f64 = 0.04;
+/// Threads that are idle for this share of their time could take twice the callers.
+const AMPLE_SLACK: f64 = 0.5;
+/// With so much slack it rises by this, and with less in proportion.
+const AMPLE_RISE_PER_SEC: f64 = 0.3;
 /// It falls by this share in a second for each second of delay beyond the target, up to the steepest.
 const FALL_PER_SEC: f64 = 2.0;
 const STEEPEST_FALL: f64 = 0.15;
@@ -20,7 +24,7 @@ const STEEPEST_FALL: f64 = 0.15;
 /// before the limit has fallen far below what the server can take.
 const HALVING_DELAY: TimeDelta = TimeDelta::millis(300);
 /// Connections a second for each thread, when a limit is first needed.
-const FIRST_LIMIT: f64 = 500.0;
+const FIRST_LIMIT: f64 = 1_000.0;
 /// A server that has taken more than that, on average over about this long, starts from what it has taken.
 const PROVING_TIME: TimeDelta = TimeDelta::millis(2_500);
 /// So many callers beyond that rate are a rush. Their work is yet to come, so...
@@ -39,8 +43,8 @@ const LONGEST_STEP: TimeDelta = TimeDelta::millis(500);
 pub(super) struct Capacity {
     threads: f64,
     limit: Option<f64>,
-    /// The threads are idle for most of the time, so the first limit would be too low for this machine.
-    pub has_slack: bool,
+    /// The share of its time for which the busiest thread is idle.
+    pub slack: f64,
     /// While there is no limit, how many more have come than the first would have let in.
     surplus: f64,
     /// The mean rate of callers, a second, that it has lately taken with no limit.
@@ -61,7 +65,7 @@ impl Capacity {
         Self {
             threads,
             limit: None,
-            has_slack: false,
+            slack: 0.0,
             surplus: 0.0,
             proven: 0.0,
             delay,
@@ -106,7 +110,8 @@ impl Capacity {
         self.proven *= (-elapsed.as_secs_f64() / PROVING_TIME.as_secs_f64()).exp();
         let first_limit = (FIRST_LIMIT * self.threads).max(self.proven);
         self.surplus = (self.surplus - first_limit * elapsed.as_secs_f64()).clamp(0.0, 2.0 * RUSH);
-        let is_rush = self.surplus > RUSH && self.delays[0] > RUSH_DELAY && !self.has_slack;
+        let is_rush =
+            self.surplus > RUSH && self.delays[0] > RUSH_DELAY && self.slack < AMPLE_SLACK;
         if self.limit.is_none() && is_rush {
             (self.limit, self.overloaded) = (Some(first_limit), now);
         }
@@ -122,8 +127,9 @@ impl Capacity {
             self.limit.take_if(|_| now - self.refused.max(self.overloaded) > CALM_TIME);
             return;
         } else {
-            let is_low = self.has_slack || self.limit.is_some_and(|it| it < first_limit);
+            let is_low = self.limit.is_some_and(|it| it < first_limit);
             let rise = if is_low { RISE_PER_SEC } else { CAUTIOUS_RISE_PER_SEC };
+            let rise = rise.max(AMPLE_RISE_PER_SEC * (self.slack / AMPLE_SLACK).min(1.0));
             -excess_s / TARGET_DELAY.as_secs_f64() * rise
         };
         let change = (growth * elapsed.as_secs_f64()).exp();

@@ -146,9 +146,9 @@ impl Admission {
         }
     }
 
-    /// Says whether the threads are idle for most of the time.
-    pub(crate) fn set_slack(&self, has_slack: bool) {
-        self.state.lock().capacity.has_slack = has_slack;
+    /// Says for what share of its time the busiest thread is idle.
+    pub(crate) fn set_slack(&self, slack: f64) {
+        self.state.lock().capacity.slack = slack;
     }
 
     /// A caller has been refused for want of a socket.

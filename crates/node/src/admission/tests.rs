@@ -72,21 +72,34 @@ fn a_rush_is_limited_before_the_bulk_of_its_work_has_come() {
     let mut step = |ms| {
         server.due_ms.clear();
         server.backlog_ms = 10.0;
-        server.step(ms, 5)
+        server.step(ms, 8)
     };
     let admitted = [0..1_000, 1_000..5_000].map(|span| span.map(&mut step).sum::<u32>());
-    assert!(admitted[0] > 2_500 && (1_400..1_700).contains(&(admitted[1] / 4)), "{admitted:?}");
+    assert!(admitted[0] > 2_500 && (2_800..3_400).contains(&(admitted[1] / 4)), "{admitted:?}");
 }
 
 #[test]
 fn a_rush_that_leaves_the_threads_mostly_idle_is_not_limited() {
     let mut server = Server::new();
-    server.admission.set_slack(true);
+    server.admission.set_slack(0.6);
     for ms in 0..5_000 {
         server.due_ms.clear();
         server.backlog_ms = 10.0;
-        assert_eq!(server.step(ms, 5), 5);
+        assert_eq!(server.step(ms, 8), 8);
     }
+}
+
+#[test]
+fn a_limit_that_leaves_the_threads_partly_idle_is_soon_raised() {
+    let mut server = Server::new();
+    server.admission.set_slack(0.3);
+    let mut step = |ms| {
+        server.due_ms.clear();
+        server.backlog_ms = 10.0;
+        server.step(ms, 6)
+    };
+    let admitted = [0..2_000, 2_000..7_000, 7_000..8_000].map(|it| it.map(&mut step).sum::<u32>());
+    assert!(admitted[0] < 11_000 && admitted[2] == 6_000, "{admitted:?}");
 }
 
 #[test]
@@ -94,7 +107,8 @@ fn a_busy_server_that_has_kept_up_for_seconds_is_not_cut_back_to_the_first_limit
     let mut server = Server::new();
     for ms in 0..30_000 {
         server.backlog_ms = 10.0;
-        let newcomers = 1 + u32::from(ms % 5 > 0);
+        let newcomers = 3 + u32::from(ms % 5 > 3);
+        server.due_ms.clear();
         assert_eq!(server.step(ms, newcomers), newcomers, "at {ms}");
     }
 }

@@ -1,8 +1,9 @@
 //! What low-latency HLS adds: parts of segments, and a playlist that lists them.
 
-use std::fmt::Write;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+
+use swarmcast_media::hls::{Head, MediaPlaylist, PartTerms};
 
 use super::parts::{PART_TARGET, Parts};
 use super::{LEAST_DURATION, Lengths, Segmenter};
@@ -44,38 +45,26 @@ impl Segmenter {
     /// The playlist, whose files are in `folder`, of a stream that `began` then.
     pub fn low_latency_playlist(&self, folder: &str, began: SystemTime) -> Option<String> {
         let edge = self.next_start() + self.open_parts.as_ref()?.duration();
-        let (listed, mut text) = self.playlist_head(6, 0, edge.saturating_sub(PART_HOLD_BACK))?;
-        let _ = writeln!(
-            text,
-            "#EXT-X-PART-INF:PART-TARGET={:.3}\n\
-             #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,HOLD-BACK={},PART-HOLD-BACK={}",
-            PART_TARGET.as_secs_f64(),
-            self.lengths.hold_back().as_secs(),
-            PART_HOLD_BACK.as_secs(),
-        );
-        let (next, index) = self.next_part();
-        let begin = |text: &mut String, follows_break: bool, start: Duration| {
-            let mark = if follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
-            let date = humantime::format_rfc3339_millis(began + start);
-            let _ = writeln!(text, "{mark}#EXT-X-PROGRAM-DATE-TIME:{date}");
-        };
+        let (listed, head) = self.playlist_head(0, edge.saturating_sub(PART_HOLD_BACK))?;
+        let parts = Some(PartTerms { target: PART_TARGET, hold_back: PART_HOLD_BACK });
+        let (mut playlist, (next, index)) =
+            (MediaPlaylist::new(Head { parts, ..head }), self.next_part());
         for segment in listed {
-            begin(&mut text, segment.follows_break, segment.start);
-            if segment.number + LISTED_IN_PARTS >= next {
-                segment.parts.list(&mut text, segment.number, segment.begins_at_keyframe, folder);
+            let number = segment.number;
+            playlist.begin(segment.follows_break, Some(began + segment.start));
+            if number + LISTED_IN_PARTS >= next {
+                segment.parts.list(&mut playlist, number, segment.begins_at_keyframe, folder);
             }
-            let (duration, number) =
-                (segment.duration.max(LEAST_DURATION).as_secs_f64(), segment.number);
-            let _ = writeln!(text, "#EXTINF:{duration:.3},\n{folder}/{number}.ts");
+            let duration = segment.duration.max(LEAST_DURATION);
+            playlist.segment(duration, format_args!("{folder}/{number}.ts"));
         }
-        if self.ended {
-            return Some(text + "#EXT-X-ENDLIST\n");
+        if !self.ended {
+            if let Some(parts) = self.open_parts.as_ref().filter(|_| index > 0) {
+                playlist.begin(self.broken, Some(began + self.next_start()));
+                parts.list(&mut playlist, next, self.open_begins_at_keyframe, folder);
+            }
+            playlist.next_part(format_args!("{folder}/{next}.{index}.ts"));
         }
-        if let Some(parts) = self.open_parts.as_ref().filter(|_| index > 0) {
-            begin(&mut text, self.broken, self.next_start());
-            parts.list(&mut text, next, self.open_begins_at_keyframe, folder);
-        }
-        let hint = format!("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{folder}/{next}.{index}.ts\"\n");
-        Some(text + &hint)
+        Some(playlist.finish(self.ended))
     }
 }

@@ -6,12 +6,12 @@ mod low_latency;
 mod parts;
 
 use std::collections::VecDeque;
-use std::fmt::Write;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use swarmcast_proto::{Generation, GenerationId};
 
+use swarmcast_media::hls::{Head, MediaPlaylist};
 use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
 use swarmcast_media::{Container, Remuxer};
 
@@ -246,34 +246,29 @@ impl Segmenter {
         self.ended = true;
     }
 
-    /// The segments to list and the lines that go before them, once there is enough to play.
+    /// The segments to list and what goes before them, once there is enough to play.
     /// A player that joins should begin no later in the stream than `latest_start`.
     fn playlist_head(
         &self,
-        version: u8,
         first: u64,
         latest_start: Duration,
-    ) -> Option<(impl Iterator<Item = &Segment>, String)> {
+    ) -> Option<(impl Iterator<Item = &Segment>, Head)> {
         let expired = self.done.partition_point(|it| it.number < self.first_fresh.max(first));
         // Players give up on an empty playlist.
         let expired = expired.min(self.done.len().saturating_sub(1));
         let listed = self.done.range(self.done.len().saturating_sub(LISTED).max(expired)..);
         let is_ready = self.ended || self.lengths.is_enough_to_start(self.done.len());
         let first = listed.clone().next().filter(|_| is_ready)?;
-        let mut text = format!(
-            "#EXTM3U\n#EXT-X-VERSION:{version}\n#EXT-X-TARGETDURATION:{}\n\
-             #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-            self.lengths.target().as_secs(),
-            first.number,
-            first.breaks - u64::from(first.follows_break),
-        );
         // hls.js never shows a picture if its first segment has no keyframe. See journal 103.
         let start = listed.clone().rev().find_map(|it| it.starting_point(latest_start));
-        if let Some(start) = start.filter(|_| !self.ended) {
-            let offset = (start - first.start).as_secs_f64();
-            let _ = writeln!(text, "#EXT-X-START:TIME-OFFSET={offset:.3}");
-        }
-        Some((listed, text))
+        let head = Head {
+            target: self.target(),
+            number: first.number,
+            breaks: first.breaks - u64::from(first.follows_break),
+            start: start.filter(|_| !self.ended).map(|it| it - first.start),
+            parts: None,
+        };
+        Some((listed, head))
     }
 
     /// The first segment to tell a newcomer of, if none before `fresh` may be. `None` while there are too few.
@@ -293,19 +288,17 @@ impl Segmenter {
     /// The playlist without the segments before `first`, once there is enough to play.
     pub fn playlist_from(&self, first: u64) -> Option<String> {
         if self.ended && self.done.back().is_none_or(|last| last.number < first) {
-            return Some("#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-ENDLIST\n".into());
+            let head = Head { target: self.target(), number: first, ..Head::default() };
+            return Some(MediaPlaylist::new(head).finish(true));
         }
-        let (listed, mut text) = self.playlist_head(
-            3,
-            first,
-            self.next_start().saturating_sub(self.lengths.hold_back()),
-        )?;
+        let latest_start = self.next_start().saturating_sub(self.lengths.hold_back());
+        let (listed, head) = self.playlist_head(first, latest_start)?;
+        let mut playlist = MediaPlaylist::new(head);
         for Segment { number, follows_break, duration, .. } in listed {
-            let mark = if *follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
-            let seconds = LEAST_DURATION.max(*duration).as_secs_f64();
-            let _ = write!(text, "{mark}#EXTINF:{seconds:.3},\nhls/{number}.ts\n");
+            playlist.begin(*follows_break, None);
+            playlist.segment(LEAST_DURATION.max(*duration), format_args!("hls/{number}.ts"));
         }
-        Some(text + if self.ended { "#EXT-X-ENDLIST\n" } else { "" })
+        Some(playlist.finish(self.ended))
     }
 
     /// A playlist with no video, which the segment with the number `next` can follow.
@@ -313,11 +306,10 @@ impl Segmenter {
         let before = self.done.iter().rfind(|it| it.number < next);
         let (number, breaks) =
             (next.saturating_sub(1), before.map_or(self.first_breaks, |it| it.breaks));
-        format!(
-            "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{number}\n\
-             #EXT-X-DISCONTINUITY-SEQUENCE:{breaks}\n#EXT-X-GAP\n#EXTINF:1.000,\nhls/{number}.ts\n",
-            self.target().as_secs(),
-        )
+        let mut playlist =
+            MediaPlaylist::new(Head { target: self.target(), number, breaks, ..Head::default() });
+        playlist.gap(Duration::from_secs(1), format_args!("hls/{number}.ts"));
+        playlist.finish(false)
     }
 
     /// The segment with this number, while it is kept.

@@ -1,8 +1,9 @@
 //! The parts into which low-latency HLS cuts a segment.
 
-use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
+
+use swarmcast_media::hls::MediaPlaylist;
 
 /// No part is longer. nginx wakes those who wait for the same file only this often.
 pub(super) const PART_TARGET: Duration = Duration::from_millis(500);
@@ -36,12 +37,16 @@ impl Parts {
         self.done.iter().map(|it| it.duration).sum()
     }
 
-    pub fn list(&self, text: &mut String, segment: u64, begins_at_keyframe: bool, folder: &str) {
+    pub fn list(
+        &self,
+        playlist: &mut MediaPlaylist,
+        segment: u64,
+        begins_at_keyframe: bool,
+        folder: &str,
+    ) {
         for (index, Part { duration, .. }) in self.done.iter().enumerate() {
-            let mark = if index == 0 && begins_at_keyframe { ",INDEPENDENT=YES" } else { "" };
-            let duration = duration.min(&PART_TARGET).as_secs_f64();
-            let uri = format!("{folder}/{segment}.{index}.ts");
-            let _ = writeln!(text, "#EXT-X-PART:DURATION={duration:.3},URI=\"{uri}\"{mark}");
+            let address = format_args!("{folder}/{segment}.{index}.ts");
+            playlist.part(PART_TARGET.min(*duration), address, index == 0 && begins_at_keyframe);
         }
     }
 }

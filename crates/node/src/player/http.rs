@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::fd::AsFd;
 use socket2::SockRef;
 use swarmcast_media::Format;
+use swarmcast_media::hls::MediaPlaylist;
 use swarmcast_media::ts::{PACKET_BYTES, SYNC};
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
@@ -35,7 +36,6 @@ const MAX_RECENT: usize = 128;
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
 const MPEG_TS: &str = "video/mp2t";
 pub(super) const PLAYLIST: &str = "application/vnd.apple.mpegurl";
-const FIRST_LINE: &str = "#EXTM3U\n";
 
 /// A running server. It stops listening when dropped.
 pub struct HttpServer(
@@ -205,7 +205,8 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
         drop(audience);
         match playlist {
             Some(text) if last_written.is_some() => {
-                let rest = text.strip_prefix(FIRST_LINE).expect("every playlist begins so");
+                let rest =
+                    text.strip_prefix(MediaPlaylist::FIRST_LINE).expect("every playlist begins so");
                 return stream.write_all(rest.as_bytes());
             }
             Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),
@@ -219,7 +220,7 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
                 if request.method == Method::Head {
                     break;
                 }
-                stream.write_all(FIRST_LINE.as_bytes())?;
+                stream.write_all(MediaPlaylist::FIRST_LINE.as_bytes())?;
             }
             None if gives_up && !minds_repeats => {
                 return request.fail(&mut stream, "503 Service Unavailable");

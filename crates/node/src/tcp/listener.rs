@@ -116,7 +116,8 @@ impl Listener {
                 probed = now;
                 let longest = self.workers.iter().map(|it| it.pace.delay(now)).max();
                 self.shared.admission.note_delay(longest.unwrap_or_default());
-                self.shared.admission.set_slack(self.workers.iter().all(|it| it.pace.has_slack()));
+                let slacks = self.workers.iter().map(|it| it.pace.slack());
+                self.shared.admission.set_slack(slacks.fold(1.0, f64::min));
                 self.shared.admission.tick(now);
             }
             match self.socket.accept() {

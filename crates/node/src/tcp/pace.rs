@@ -21,8 +21,6 @@ pub(super) const CROWD: usize = 256;
 const ROUND: TimeDelta = TimeDelta::millis(4);
 /// Batching begins when a thread is busy for the first share of its time, and is full at the second.
 const BUSY: (f64, f64) = (0.08, 0.3);
-/// A thread that is busy for less than this share could take twice the callers.
-const SLACK_BELOW: f64 = 0.5;
 /// That share is a mean over about this long.
 const SMOOTHING: TimeDelta = TimeDelta::millis(500);
 
@@ -90,8 +88,9 @@ impl Pace {
         (lateness.unwrap_or_default() - ROUND - TimeDelta::millis(1)).max(TimeDelta::ZERO)
     }
 
-    pub fn has_slack(&self) -> bool {
-        self.times.lock().busy_share < SLACK_BELOW
+    /// The share of its time for which the thread is idle.
+    pub fn slack(&self) -> f64 {
+        1.0 - self.times.lock().busy_share
     }
 
     pub fn need_for_batching(&self) -> f64 {

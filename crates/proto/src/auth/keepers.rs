@@ -216,6 +216,11 @@ impl Keepers {
         true
     }
 
+    /// Whether the reply to the request that is being served, which is this `caller`'s, awaits a keeper.
+    pub fn is_awaited_by(&self, caller: SocketAddr) -> bool {
+        self.waiter.as_ref().is_some_and(|(it, _)| it.address == caller)
+    }
+
     /// Takes a keeper's answer. Returns the sighting if that has been refused.
     pub fn on_answer(
         &mut self,

@@ -380,6 +380,11 @@ impl TrackerAuthorizer {
         self.keepers.holds(to, reply, token)
     }
 
+    /// Whether the request that is being served, which is this `caller`'s, may yet be denied by another tracker.
+    pub fn awaits_keeper(&self, caller: SocketAddr) -> bool {
+        self.keepers.is_awaited_by(caller)
+    }
+
     /// Takes another tracker's questions and answers.
     pub fn on_ticket_uses(
         &mut self,

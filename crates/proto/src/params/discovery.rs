@@ -13,6 +13,8 @@ params! {
         full_rows: u32 = 1 << 19,
         /// Every tab announces for this long after it is admitted, since newcomers have the room.
         newcomer_time: TimeDelta = TimeDelta::secs(6),
+        /// In a queue longer than this, a new tab listens for its turn, and does not keep asking. See journal 6350.
+        long_queue: f64 = 100.0,
         /// Admitting more tabs than this in a second is a rush. Each then announces only once...
         rush_per_sec: f64 = 250.0,
         /// ...and is named for as long as keeps this many on offer...

@@ -8,8 +8,11 @@
 //! Rows that came straight from the origin are new to everybody else, so they wait for no others.
 
 use crate::params::MixingParams;
-use crate::tuning::THIN_BOOKING;
-use crate::{Instant, TimeDelta};
+use crate::tuning::{LIGHT_STREAM, THIN_BOOKING};
+use crate::{Instant, Rate, TimeDelta};
+
+/// With a target over this many times the usual one, dependence can run away.
+const MOST_LENIENCE: f64 = 4.0;
 
 pub(crate) struct Mixing {
     params: &'static MixingParams,
@@ -37,12 +40,16 @@ impl Mixing {
         Self { params, hold: params.least_hold.scaled(span.sqrt()), totals: (0, 0) }
     }
 
-    /// Takes the running totals of stream bytes. About `per_sec` of them come each second.
-    pub fn update(&mut self, received: u64, dependent: u64, per_sec: u64) {
+    /// Takes the running totals of bytes of a stream of this `bitrate`.
+    pub fn update(&mut self, received: u64, dependent: u64, bitrate: Rate) {
         let (params, before) =
             (self.params, std::mem::replace(&mut self.totals, (received, dependent)));
-        let excess = (dependent - before.1) as f64 - params.target * (received - before.0) as f64;
-        let factor = (params.gain * excess / per_sec.max(1) as f64).exp().min(2.0);
+        // Some of a generation's last packets are dependent however long they were held, and in a
+        // slow stream's small generations those are a larger share (journal 6501).
+        let target = params.target * LIGHT_STREAM.ratio(bitrate).clamp(1.0, MOST_LENIENCE);
+        let excess = (dependent - before.1) as f64 - target * (received - before.0) as f64;
+        let factor =
+            (params.gain * excess / bitrate.as_bytes_per_sec().max(1) as f64).exp().min(2.0);
         self.hold = self.hold.scaled(factor).clamp(params.least_hold, params.most_hold);
     }
 
@@ -85,14 +92,14 @@ impl Release {
 mod tests {
     use super::*;
 
-    const PER_SEC: u64 = 250_000;
+    const FAST: Rate = Rate::kbps(2_000);
 
     /// How long a lone row waits, after `secs` in which this share of packets were dependent.
-    fn hold_after(mixing: &mut Mixing, secs: u64, dependent: f64) -> TimeDelta {
+    fn hold_after(mixing: &mut Mixing, rate: Rate, secs: u64, dependent: f64) -> TimeDelta {
         for _ in 0..10 * secs {
             let (received, before) = mixing.totals;
-            let more = PER_SEC / 10;
-            mixing.update(received + more, before + (more as f64 * dependent) as u64, PER_SEC);
+            let more = rate.as_bytes_per_sec() / 10;
+            mixing.update(received + more, before + (more as f64 * dependent) as u64, rate);
         }
         mixing.release(Instant::ZERO, 1.0, 0).due(0, 1) - Instant::ZERO
     }
@@ -101,9 +108,18 @@ mod tests {
     fn the_hold_grows_within_seconds_of_dependent_packets_and_shrinks_without_them() {
         let params = &MixingParams::DEFAULT;
         let mut mixing = Mixing::new(params);
-        assert_eq!(hold_after(&mut mixing, 3, 0.15), params.most_hold);
-        assert!(hold_after(&mut mixing, 5, 0.0) > params.most_hold / 2);
-        assert_eq!(hold_after(&mut mixing, 90, 0.0), params.least_hold);
+        assert_eq!(hold_after(&mut mixing, FAST, 3, 0.15), params.most_hold);
+        assert!(hold_after(&mut mixing, FAST, 5, 0.0) > params.most_hold / 2);
+        assert_eq!(hold_after(&mut mixing, FAST, 90, 0.0), params.least_hold);
+    }
+
+    #[test]
+    fn a_slow_stream_is_not_held_for_the_dependent_packets_that_no_hold_prevents() {
+        let params = &MixingParams::DEFAULT;
+        let hold = |rate, dependent| hold_after(&mut Mixing::new(params), rate, 60, dependent);
+        assert_eq!(hold(Rate::kbps(250), 0.025), params.least_hold);
+        assert_eq!(hold(Rate::kbps(250), 0.06), params.most_hold);
+        assert_eq!(hold(FAST, 0.025), params.most_hold);
     }
 
     #[test]

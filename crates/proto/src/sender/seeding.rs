@@ -9,7 +9,7 @@ use super::Sender;
 use super::child::Child;
 use super::requests::REQUEST_COST;
 use crate::wire::DownstreamBody;
-use crate::{Epoch, Instant, Lanes, Manifest, Net};
+use crate::{ConnectionId, Epoch, Instant, Lanes, Manifest, Net};
 
 /// Fewer children than this may well be late together by chance.
 const FEW: usize = 3;
@@ -26,6 +26,11 @@ impl Sender {
     /// Says whether a passive origin's children may book lanes all the same.
     pub fn set_granting(&mut self, is_granting: bool) {
         self.children.allocator.is_passive = !is_granting;
+    }
+
+    /// The children that have not fallen silent.
+    pub fn heard(&self, now: Instant) -> Vec<ConnectionId> {
+        self.children.select(|it| now < it.quiet_at)
     }
 
     /// Asks the children that follow `epoch` for their newest manifest, by showing them one of an

@@ -1,6 +1,6 @@
 //! What a tracker must allow for in each kind of caller. See `journal/213-link-profiles.md`.
 //!
-//! A native viewer calls by UDP. A browser calls by WebSocket, and its links to other viewers take
+//! A native viewer calls by UDP. A browser calls by HTTPS, and its links to other viewers take
 //! seconds to open. The rest of the tracker reads a [`ClientProfile`], and does not ask which it is.
 
 use std::net::SocketAddr;
@@ -14,6 +14,8 @@ pub(super) struct ClientProfile {
     pub is_proven: bool,
     /// What the driver sends to open a connection for it. One that is ignored opens another.
     pub handshake_bytes: usize,
+    /// What the driver adds to each reply that reaches it alone, in headers and acknowledgements.
+    pub reply_bytes: usize,
     /// If it holds a socket open at the tracker, how long that may be idle.
     pub socket_timeout: Option<TimeDelta>,
     /// Above this load on the tracker, it is queued.
@@ -36,6 +38,7 @@ impl ClientProfile {
     const NATIVE: Self = Self {
         is_proven: false,
         handshake_bytes: 0,
+        reply_bytes: 0,
         socket_timeout: None,
         queue_load: f64::INFINITY,
         fewest_parents: 0,
@@ -49,6 +52,7 @@ impl ClientProfile {
     const BROWSER: Self = Self {
         is_proven: true,
         handshake_bytes: 5_500,
+        reply_bytes: 250,
         socket_timeout: Some(SOCKET_IDLE_TIMEOUT),
         // It is above 1, since a browser that has been heard has cost most of its join already.
         queue_load: 1.2,

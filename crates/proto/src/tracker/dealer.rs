@@ -37,14 +37,23 @@ pub(super) struct Hand {
 }
 
 impl Hand {
+    pub fn bytes(&self) -> usize {
+        self.decks.iter().map(|it| it.len()).sum()
+    }
+
+    /// How many cards have yet to be dealt.
+    pub fn len(&self) -> usize {
+        let decks = self.decks.iter().filter_map(|it| PackedDeck::parse(it));
+        decks.map(|it| it.count_after(self.last_dealt)).sum()
+    }
+
     fn take_in(&mut self, deck: PackedDeck, payload: &[u8]) {
         if !deck.is_continued {
             self.decks.clear();
             self.linked =
                 (!deck.is_for_children).then(|| deck.linked()).flatten().unwrap_or_default();
         }
-        let held: usize = self.decks.iter().map(|it| it.len()).sum();
-        self.decks.extend((held < MAX_HAND_BYTES).then(|| payload.into()));
+        self.decks.extend((self.bytes() < MAX_HAND_BYTES).then(|| payload.into()));
     }
 
     /// The lowest that has not been dealt. Decks that are used up are dropped.
@@ -177,7 +186,7 @@ impl Dealer {
     }
 
     /// The request has been answered.
-    pub fn put_away(&mut self, child: SocketAddr, hand: Hand) {
+    pub fn put_away(&mut self, child: SocketAddr, hand: &Hand) {
         self.last_dealt[0].extend(hand.last_dealt.map(|number| (child, number)));
     }
 

@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use super::Tracker;
-use super::dealer::Deal;
+use super::client_profile::ClientProfile;
+use super::dealer::{Deal, Hand};
 use super::peer_table::Entry;
 use super::reachability::Route;
 use super::request::Request;
@@ -46,6 +47,9 @@ impl Tracker {
         {
             let time = time.min(LONGEST_BRIEF_OFFER);
             handler.table.end_offer_at(from, now + time);
+            if self.dealer.is_out_of_cards(from) {
+                handler.table.stop_offering(from);
+            }
             self.send_to_tab(from, &TrackerMessage::BriefOffer(time), net);
         }
     }
@@ -53,20 +57,19 @@ impl Tracker {
     /// Sends whatever must go before the `answer` that names these `parents`.
     pub(super) fn introduce(
         &mut self,
-        request: &Request,
+        (request, mut hand): (&Request, Option<&mut Hand>),
         answer: PeerResponse,
         parents: Vec<(Entry, Route)>,
         net: &mut impl Net,
     ) -> PeerResponse {
         let (child, rendition) = (request.from, usize::from(request.header.rendition));
-        let mut hand = self.dealer.take_hand(request.now, child);
         let is_rush = hand.is_some() && self.handlers[rendition].rush.is_on();
         let has_waited = request.header.age_s >= FIREWALL_DOUBT_S;
         // What goes to tabs is paid for by the driver.
         let (mut own_bytes, mut drivers_bytes) = (0, 0);
         for (parent, route) in parents {
             let address = parent.contact.address;
-            let deal = hand.as_mut().map(|it| self.dealer.deal((child, it), &parent));
+            let deal = hand.as_deref_mut().map(|it| self.dealer.deal((child, it), &parent));
             match deal.unwrap_or(Deal::BySignals) {
                 Deal::Linked => {}
                 Deal::BySignals => {
@@ -83,7 +86,8 @@ impl Tracker {
                         [to_child, to_parent].map(TrackerMessage::Introduction);
                     drivers_bytes += self.send_to_tab(child, &to_child, net);
                     if is_tab(address) {
-                        drivers_bytes += self.send_to_tab(address, &to_parent, net);
+                        drivers_bytes += self.send_to_tab(address, &to_parent, net)
+                            + ClientProfile::of(address).reply_bytes;
                     } else if parent.paths.reach.nat != Nat::Open || parent.paths.reach.ipv6 {
                         for _ in 0..COPIES_BY_UDP {
                             own_bytes += self.send_unconnected(address, &to_parent, net);
@@ -92,7 +96,7 @@ impl Tracker {
                 }
             }
             // Signals would cost the tracker more than all the rest of the join.
-            if is_rush && self.dealer.is_out_of_cards(address) {
+            if (is_rush || request.load.is_overloaded()) && self.dealer.is_out_of_cards(address) {
                 self.handlers[rendition].table.stop_offering(address);
             }
         }
@@ -101,7 +105,7 @@ impl Tracker {
         PeerResponse { is_rush, ..answer }
     }
 
-    fn send_to_tab(
+    pub(super) fn send_to_tab(
         &mut self,
         tab: SocketAddr,
         message: &TrackerMessage,

@@ -11,6 +11,7 @@ use crate::wire::{AdmissionDecision, PeerResponse, Reach, RequestHeader};
 use crate::{Instant, TimeDelta};
 
 /// Who is calling, and when.
+#[derive(Clone, Copy)]
 pub(super) struct Request {
     pub now: Instant,
     pub from: SocketAddr,
@@ -22,6 +23,13 @@ pub(super) struct Request {
 }
 
 impl Request {
+    /// The same request, as its sender would make it `now`. What it reported has been counted.
+    pub fn repeated(self, now: Instant, load: Load) -> Self {
+        let age_s = self.header.age_s.saturating_add(((now - self.now).as_millis() / 1_000) as u16);
+        let header = RequestHeader { age_s, sample: Default::default(), ..self.header };
+        Self { now, header, load, ..self }
+    }
+
     pub fn prefix(&self) -> Principal {
         Principal::of(self.from)
     }

@@ -6,6 +6,8 @@
 use std::net::{IpAddr, SocketAddr};
 
 use super::client_profile::ClientProfile;
+use super::dealer::Hand;
+use super::listeners::Listener;
 use super::load_shedder::Priority;
 use super::request::Request;
 use super::{ChildNews, Tracker};
@@ -20,6 +22,9 @@ use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, TimeDelta, inbound
 
 /// When a viewer that cannot leave a rendition that has gone is to ask again.
 const GONE_RETRY: TimeDelta = TimeDelta::secs(2);
+/// So many listeners at most are answered after each request, and at each tick. An announcement makes room for two or three.
+const LISTENERS_A_REQUEST: usize = 4;
+const LISTENERS_A_TICK: usize = 32;
 
 impl Tracker {
     /// Deals with a `payload` that is not to be parsed, and says if it is one: a deck, or a request
@@ -100,6 +105,9 @@ impl Tracker {
         let Some(priority) = self.shedder.admit(now, from, is_proven) else {
             return net.log(overloaded);
         };
+        // After an announcement a tab listens, and that request is answered too.
+        let replies = 1 + usize::from(matches!(payload, TrackerMessage::Announce(..)));
+        self.shedder.attribute(from, priority, 0, replies * client.reply_bytes);
         // The cookie goes first, since it tells the caller which of the parents share its prefix.
         if let Err(cookie) = proof {
             self.shedder.attribute(from, priority, 0, client.handshake_bytes);
@@ -121,12 +129,19 @@ impl Tracker {
                 client.holds_socket().then(|| self.dealer.changes_ports(from)).flatten();
             let report = header.screen.map(|it| ScreenReport { changes_ports, ..it });
             let surveyed = report.and_then(|it| self.survey.note(now, from, it));
+            let rendition = usize::from(header.rendition);
+            let place_end = |it: &Self| it.handlers.get(rendition)?.listeners.place_end(from);
+            let had_place = place_end(self).is_some();
             self.serve(
                 Request { now, from, header, priority, load, surveyed },
                 (payload, bytes),
                 shown.as_deref(),
                 net,
             );
+            if let Some(end) = place_end(self).or(had_place.then_some(now)) {
+                self.send_to_tab(from, &TrackerMessage::AwaitRoom(end.max(now) - now), net);
+            }
+            self.answer_listeners(now, (rendition, LISTENERS_A_REQUEST), net);
         }
     }
 
@@ -232,24 +247,7 @@ impl Tracker {
                     let priority = if relay { Priority::Relay } else { priority };
                     let request = Request { priority, ..request };
                     let answer = self.answer(&request, &payload, net);
-                    self.note_child(&request, answer.as_ref());
-                    self.note_rendition(from, &header);
-                    self.tell_of_end(from, &header, net);
-                    answer.map(|it| {
-                        TrackerMessage::PeerResponse(PeerResponse {
-                            swarms: self.swarm_loads_for(header.rendition),
-                            is_crowd: self.has_crowd(),
-                            is_passive: self.is_passive || self.follows_standby,
-                            edge_is_reserve: self
-                                .handlers
-                                .get(usize::from(header.rendition))
-                                .is_some_and(|it| {
-                                    it.admission.is_edge_reserve(it.table.prefix_totals())
-                                }),
-                            edge_room: self.edge_room.as_kbps().try_into().unwrap_or(u32::MAX),
-                            ..it
-                        })
-                    })
+                    self.complete(&request, answer, net)
                 }
                 Some(Err(why)) => Some(denied(why)),
                 None => None,
@@ -262,6 +260,59 @@ impl Tracker {
         if may_lack_our_key {
             self.send_delegation(from, header.token, header.cookie, net);
         }
+        self.reply(&request, reply, net);
+    }
+
+    /// Answers up to `most` of a `rendition`'s listeners, as far as there is room for them.
+    fn answer_listeners(
+        &mut self,
+        now: Instant,
+        (rendition, most): (usize, usize),
+        net: &mut impl Net,
+    ) {
+        for _ in 0..most {
+            let handler = self.handlers.get_mut(rendition).filter(|it| it.listeners.len() > 0);
+            let Some(listener) = handler.and_then(|it| it.take_listener(now, self.shedder.load()))
+            else {
+                return;
+            };
+            let Listener { request, count, hand } = listener;
+            if !self.is_passive && self.is_authorized(request.from) {
+                // It may have used some of its cards to measure its uplink.
+                let count = count.min(hand.len());
+                let answer = self.give_parents(&request, count, Some(hand), net).0;
+                let reply = self.complete(&request, Some(answer), net);
+                self.reply(&request, reply, net);
+            }
+            self.send_to_tab(request.from, &TrackerMessage::AwaitRoom(TimeDelta::ZERO), net);
+        }
+    }
+
+    /// Adds to an `answer` all that does not depend on what was asked.
+    fn complete(
+        &mut self,
+        request: &Request,
+        answer: Option<PeerResponse>,
+        net: &mut impl Net,
+    ) -> Option<TrackerMessage> {
+        let Request { from, ref header, .. } = *request;
+        self.note_child(request, answer.as_ref());
+        self.note_rendition(from, header);
+        self.tell_of_end(from, header, net);
+        let (answer, handler) = (answer?, self.handlers.get(usize::from(header.rendition)));
+        Some(TrackerMessage::PeerResponse(PeerResponse {
+            swarms: self.swarm_loads_for(header.rendition),
+            is_crowd: self.has_crowd(),
+            is_passive: self.is_passive || self.follows_standby,
+            edge_is_reserve: handler
+                .is_some_and(|it| it.admission.is_edge_reserve(it.table.prefix_totals())),
+            edge_room: self.edge_room.as_kbps().try_into().unwrap_or(u32::MAX),
+            ..answer
+        }))
+    }
+
+    fn reply(&mut self, request: &Request, reply: Option<TrackerMessage>, net: &mut impl Net) {
+        let Request { now, from, header, priority, .. } = *request;
         if let Some((key, reply)) = request.surveyed.zip(reply.as_ref()) {
             self.survey.on_reply(now, key, reply);
         }
@@ -283,6 +334,7 @@ impl Tracker {
         if request.header.no_peers && matches!(payload, TrackerMessage::Announce(..)) {
             // It may still be listed in a rendition that it has left.
             self.handlers.iter_mut().for_each(|it| it.table.remove(request.from));
+            self.handlers.iter_mut().for_each(|it| _ = it.listeners.remove(request.from));
             self.panel.remove(request.from);
         }
         let known = if self.bitrates.is_empty() { MAX_RENDITIONS } else { self.bitrates.len() };
@@ -327,9 +379,25 @@ impl Tracker {
         if !request.header.admitted && self.handlers.len() == 1 {
             self.panel.remove(request.from);
         }
+        let hand = self.dealer.take_hand(now, request.from);
+        let (answer, hand) = self.give_parents(request, count, hand, net);
+        // A second answer would not wait for the keeper's word.
+        let hand = hand.filter(|_| !self.authorizer.awaits_keeper(request.from));
+        Some(self.handler(now, rendition).offer_place((request, count, hand), answer))
+    }
+
+    /// Answers a request for `count` parents, and returns what is left of the `hand` that came with it.
+    fn give_parents(
+        &mut self,
+        request: &Request,
+        count: usize,
+        mut hand: Option<Hand>,
+        net: &mut impl Net,
+    ) -> (PeerResponse, Option<Hand>) {
+        let (now, rendition) = (request.now, request.header.rendition);
         let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
-        let answer = self.introduce(request, answer, parents, net);
-        Some(self.handler(now, rendition).space_out(request, answer))
+        let answer = self.introduce((request, hand.as_mut()), answer, parents, net);
+        (self.handler(now, rendition).space_out(request, answer), hand)
     }
 
     /// Counts those for whom the caller stood at another tracker, and says for how many it stands here.
@@ -404,6 +472,9 @@ impl Role for Tracker {
         self.panel.tick(now, load.affordable_sockets());
         for handler in &mut self.handlers {
             handler.tick(now, load);
+        }
+        for rendition in 0..self.handlers.len() {
+            self.answer_listeners(now, (rendition, LISTENERS_A_TICK), net);
         }
     }
 

@@ -105,6 +105,28 @@ fn full_edge(trackers: usize) -> (Swarm, Cache) {
 }
 
 #[test]
+fn a_player_that_has_left_is_not_in_the_audience_while_its_lease_is_kept() {
+    for trackers in [0, 1] {
+        let (mut swarm, mut cache) = (servers(trackers, |_| {}), Cache::default());
+        swarm.origin().0.role.set_edge_budget(Some(EDGE_BUDGET));
+        swarm.run(secs(30));
+        assert!(cache.join(&mut swarm, 0));
+        let watching = |swarm: &mut Swarm| swarm.origin().0.role.audience().watching;
+        cache.run(&mut swarm, secs(12));
+        for _ in 0..25 {
+            cache.run(&mut swarm, secs(1));
+            assert_eq!(watching(&mut swarm), 1, "{trackers}");
+        }
+        swarm.run(secs(14));
+        assert_eq!(
+            (watching(&mut swarm), swarm.origin().0.role.hls_players()),
+            (0, 1),
+            "{trackers}"
+        );
+    }
+}
+
+#[test]
 fn a_refused_player_counts_as_waiting_so_its_match_asks_for_enough_of_the_edge_to_let_it_in() {
     for trackers in [0, 1] {
         let (mut swarm, mut cache) = (servers(trackers, |_| {}), Cache::default());

@@ -1,4 +1,4 @@
-//! Disasters and attacks, on virtual time with real cryptography. `docs/reference/defences.md` is the index.
+//! Disasters and attacks, on virtual time with real cryptography. `docs/security.md` has the threats.
 
 mod addresses;
 mod backfill;

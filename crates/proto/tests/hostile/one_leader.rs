@@ -92,7 +92,6 @@ fn a_standby_that_loses_half_of_what_is_sent_to_it_costs_no_frame() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn nor_does_one_that_loses_nine_tenths() {
-    assert!(!is_harmed_by_a_deaf_standby(0.9, 4..24), "known issue: it takes the lead");
+    assert!(!is_harmed_by_a_deaf_standby(0.9, 4..24));
 }

@@ -430,3 +430,19 @@ fn viewers_of_a_standbys_term_wait_out_no_lag_when_that_standby_restarts_alone()
     swarm.run(TimeDelta::secs(6));
     assert_all_follow(&swarm, STANDBY);
 }
+
+#[test]
+fn a_pair_broadcasts_a_file_from_its_first_picture() {
+    let mut swarm = Swarm::default();
+    swarm.has_standby = true;
+    // The standby is started first, so the origin's file lags by 0.4 s. That begins with a keyframe.
+    let began = swarm.now + KEYFRAME_INTERVAL;
+    for (at, wait_ms) in [(STANDBY, 580), (ORIGIN, 400)] {
+        swarm.run(TimeDelta::millis(wait_ms));
+        swarm.start_origin(at, None, WALL_CLOCK);
+        let now = swarm.now;
+        swarm.origin_at(at).0.role.place_file(now, 1, now + FRAME);
+    }
+    swarm.run(TimeDelta::secs(3));
+    assert_eq!(swarm.promises.synced.values().next().map(filmed_at), Some(began));
+}

@@ -9,7 +9,9 @@ use swarmcast_proto::wire::{EdgeDecision, TrackerMessage};
 /// The message that goes before `reply`, if that answers a page's request for a head start, or has
 /// a policy on RTP that the page must know before it makes cards.
 pub(super) fn first_objects(reply: &[u8]) -> Option<String> {
-    let response = match TrackerMessage::parse(unconnected_payload(reply)?)? {
+    let may_matter =
+        |it: &&[u8]| TrackerMessage::is_edge_response(it) || TrackerMessage::is_time(it);
+    let response = match TrackerMessage::parse(unconnected_payload(reply).filter(may_matter)?)? {
         TrackerMessage::EdgeResponse(response) if response.token == head_start::TOKEN => response,
         other => {
             let policy = match RtpPolicy::read(&other.as_time()?.0.extensions) {

@@ -1,12 +1,16 @@
 //! Works out who is asking for something under `/hls/`, and whose share of the cap the answer takes.
 
 use hyper::{HeaderMap, StatusCode, Uri, header};
+use swarmcast_http::Body;
 use swarmcast_node::Class;
 use swarmcast_proto::edge::HLS_MASTER;
 
 use super::hls::{Caller, Hls, Request};
-use super::{Callers, Response, Site};
+use super::{Callers, Response, Site, byte_range};
 use crate::tcp::Connection;
+
+/// What ExoPlayer calls itself, with each of its HTTP clients. Our nginx file has the same list.
+const ANDROID_AGENTS: [&str; 5] = ["ExoPlayer", "Media3", "Dalvik/", "okhttp/", "Cronet/"];
 
 impl Site {
     pub(super) async fn hls(
@@ -37,8 +41,9 @@ impl Site {
             is_after_end: self.status.is_over(),
         };
         // After a 404 our nginx asks another server, and would hold the first one's `no-store` against that answer.
+        let is_fill = headers.get("swarmcast-ask").is_some_and(|it| it == "fill");
         let is_passed_on = is_our_nginx
-            && (uri.path().contains(".m3u8") || uri.path().ends_with(".allowed"))
+            && (is_fill || uri.path().contains(".m3u8") || uri.path().ends_with(".allowed"))
             && uri.path() != HLS_MASTER;
         let finish = |mut response: Response| {
             if is_passed_on && response.status() == StatusCode::NOT_FOUND {
@@ -73,6 +78,7 @@ impl Site {
             takes_gzip: accepts("gzip"),
             is_chromiums,
             is_undated: is_chromiums || (is_from_plain_cache && may_be_chromiums),
+            is_exoplayers: ANDROID_AGENTS.iter().any(|it| agent.contains(it)),
             takes_backup: !is_chromiums && is_from_script,
             needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
             is_from_plain_cache,
@@ -83,7 +89,12 @@ impl Site {
             cached_tag: text("if-none-match").filter(|_| is_edge && is_our_nginx),
         };
         let (response, class) = hls.get(&request).await;
+        if matches!(response.body(), Body::Held(_)) {
+            connection.extend_life();
+        }
         class.inspect(|&it| connection.set_class(it));
-        Ok(finish(response))
+        // A player that is given a whole segment for the rest of one shows its first part twice.
+        let is_narrowed = !is_edge && uri.path().ends_with(".ts");
+        if is_narrowed { byte_range::narrow(response, headers) } else { Ok(finish(response)) }
     }
 }

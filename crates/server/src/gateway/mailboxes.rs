@@ -148,16 +148,16 @@ impl Drop for Reader<'_> {
 }
 
 impl Reader<'_> {
-    /// Waits for any datagrams. `None` if another reader has taken this one's place.
-    pub async fn next(&self) -> Option<Vec<Vec<u8>>> {
+    /// Waits for any datagrams, as a reply's body. `None` if another reader has taken this one's place.
+    pub async fn next(&self) -> Option<Vec<u8>> {
         poll_fn(|context| {
             let mut state = self.tab.state.lock();
             if state.reader != self.number {
                 return Poll::Ready(None);
             }
-            let Reply { datagrams, .. } = state.mailbox.take(clock::now());
-            state.waker = datagrams.is_empty().then(|| context.waker().clone());
-            if datagrams.is_empty() { Poll::Pending } else { Poll::Ready(Some(datagrams)) }
+            let Reply { body, .. } = state.mailbox.take(clock::now());
+            state.waker = body.is_empty().then(|| context.waker().clone());
+            if body.is_empty() { Poll::Pending } else { Poll::Ready(Some(body)) }
         })
         .await
     }

@@ -1,6 +1,7 @@
 //! Where a tab first reaches a tracker: HTTP, with or without TLS, on threads of their own.
 
 mod api;
+mod byte_range;
 mod callers;
 mod come_back;
 mod door;

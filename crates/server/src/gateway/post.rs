@@ -9,7 +9,7 @@ use hyper::{StatusCode, header};
 use swarmcast_node::clock;
 use swarmcast_proto::TimeDelta;
 use swarmcast_proto::edge::head_start;
-use swarmcast_proto::webrtc::{Mailbox, Post, Reply, may_go_by_http, put_part, tab_address};
+use swarmcast_proto::webrtc::{Mailbox, Post, Reply, may_go_by_http, parts, put_part, tab_address};
 use tokio::time::timeout;
 
 use super::door::Door;
@@ -55,10 +55,11 @@ pub(super) async fn answer(
     let gather = LONGEST_GATHER.scaled(connection.need_for_batching());
     let reader = tab.on_post(now, Wait { hold, gather }, &datagrams);
     door.give_to_driver(&tab, datagrams, connection);
-    let replaced = Reply { datagrams: Vec::new(), keep: Some(Mailbox::LINGER) };
-    let Reply { datagrams, keep } = reader.reply().await.unwrap_or(replaced);
+    // In a crowd, sockets run out before the cap does.
+    let keep = if gather > TimeDelta::ZERO { Some(Mailbox::LINGER) } else { Reply::OVERTAKEN.keep };
+    let Reply { body, keep } = reader.reply().await.unwrap_or(Reply { keep, ..Reply::OVERTAKEN });
     connection.set_class(door.class_of(&tab));
-    let mut response = Response::new(body_of(&datagrams).into());
+    let mut response = Response::new(with_texts(body).into());
     match keep {
         Some(_) => mailboxes.linger(clock::now(), tab),
         None => {
@@ -84,11 +85,17 @@ fn datagrams_in(post: &Post) -> Option<Vec<Vec<u8>>> {
     Some(datagrams)
 }
 
-fn body_of(datagrams: &[Vec<u8>]) -> Vec<u8> {
-    let mut body = Vec::with_capacity(datagrams.iter().map(|it| 2 + it.len()).sum());
-    for datagram in datagrams {
-        first_objects(datagram).inspect(|it| put_part(&mut body, it.as_bytes()));
-        put_part(&mut body, datagram);
+/// Puts into a reply's `body` what a page with no core must be told of its datagrams.
+fn with_texts(mut body: Vec<u8>) -> Vec<u8> {
+    let (mut texts, mut start) = (Vec::new(), 0);
+    for datagram in parts(&body).expect("a mailbox writes whole parts") {
+        texts.extend(first_objects(datagram).map(|text| (start, text)));
+        start += size_of::<u16>() + datagram.len();
+    }
+    for (start, text) in texts.into_iter().rev() {
+        let mut part = Vec::new();
+        put_part(&mut part, text.as_bytes());
+        body.splice(start..start, part);
     }
     body
 }

@@ -107,17 +107,19 @@ impl Recording {
         &self,
         start: &FileStart,
         mut seeks: bool,
+        operator: &Operator,
     ) -> io::Result<Option<impl Source + use<>>> {
         let Some(mut input) = self.open_ts()? else { return Ok(None) };
         input.rewind()?;
         let (mut reader, start) = (InputReader::new(TsHandling::Carry), start.clone());
-        let mut began = start.begin();
+        let (mut began, operator) = (start.begin(), operator.clone());
         let reads = PipeReader { input, timestamper: IngestTimestamper::since(began) };
         let parts = reads.map(Some).chain([None]).flat_map(move |read| {
             let parts = match read {
                 Some(read) => read.map(|(came, bytes)| reader.push(came, &bytes)),
                 None => Ok(reader.finish()),
             };
+            operator.warn_of_early_sound(&mut reader);
             match parts.and_then(|it| it.map_err(io::Error::other)) {
                 Ok(parts) => parts.into_iter().map(Ok).collect(),
                 Err(error) => vec![Err(error)],

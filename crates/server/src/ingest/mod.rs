@@ -743,10 +743,7 @@ impl Ingest {
 
     /// News of encoders coming, going and being refused, in sentences for the operator.
     pub fn notices(&self) -> impl Iterator<Item = String> {
-        self.operator
-            .take_notices()
-            .into_iter()
-            .chain(self.tap.iter().flat_map(InputTap::take_notices))
+        self.operator.take_notices().into_iter()
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_media::{InputWarning, WORRYING_LAG};
+use swarmcast_media::{InputReader, InputWarning, WORRYING_LAG};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::clock;
@@ -88,6 +88,17 @@ impl Operator {
 
     pub fn warn_of_dropped(&self, track: &str) {
         self.0.lock().dropped_tracks.insert(track.into(), clock::now());
+    }
+
+    /// A file is in no saved input, so what is not broadcast of it is not recorded.
+    pub fn warn_of_early_sound(&self, reader: &mut InputReader) {
+        if let Some(length) = reader.take_early_sound() {
+            self.warn_of_dropped(&format!(
+                "the {:.1} s of sound before the file's first keyframe, which only the file keeps, \
+                 unless you give it a picture from its start",
+                length.as_secs_f64()
+            ));
+        }
     }
 
     /// An input's timestamps have leapt ahead of our clock, or have begun afresh.

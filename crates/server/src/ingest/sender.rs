@@ -239,7 +239,7 @@ impl IngestSender {
         if from > TimeDelta::ZERO || !recording.has_late_sound(&self.ladder, &self.operator)? {
             return Ok(None);
         }
-        Ok(recording.as_live(&self.file_start, false)?)
+        Ok(recording.as_live(&self.file_start, false, &self.operator)?)
     }
 
     /// Waits for ffmpeg's first output, so that a file that is of no use is an error at once.
@@ -295,7 +295,7 @@ impl IngestSender {
         let seek = if self.ladder.is_empty() { TimeDelta::ZERO } else { position };
         // ffmpeg seeks by timestamps, which in MPEG-TS may begin before the first keyframe, or jump.
         let outcome = if seek > TimeDelta::ZERO
-            && let Some(live) = recording.as_live(&self.file_start, true)?
+            && let Some(live) = recording.as_live(&self.file_start, true, &self.operator)?
         {
             self.read_live(Box::new(live), ts)
         } else {
@@ -359,6 +359,9 @@ impl IngestSender {
                 None => reader.finish()?,
             };
             self.damage = earlier + reader.damage();
+            if matches!(pacing, Pacing::File { skipped: TimeDelta::ZERO, .. }) {
+                self.operator.warn_of_early_sound(&mut reader);
+            }
             for mut part in parts {
                 self.failed_starts = 0;
                 if part.keyframe {

@@ -153,7 +153,11 @@ fn a_capture_that_begins_between_keyframes_is_resumed_by_what_has_been_played() 
     std::fs::write(&file, &whole[pictures[5].place..]).unwrap();
     let start = FileStart::default();
     start.set(clock::now() - TimeDelta::millis(100));
-    let mut live = Recording::at(file.path()).unwrap().as_live(&start, true).unwrap().unwrap();
+    let mut live = Recording::at(file.path())
+        .unwrap()
+        .as_live(&start, true, &Operator::default())
+        .unwrap()
+        .unwrap();
     let (due, bytes) = live.next().unwrap().unwrap();
     assert_eq!(ts::frame_starts(&bytes).next().unwrap().time, pictures[200].time);
     assert!((3_700..4_300).contains(&(due - start.begin()).as_millis()));

@@ -39,12 +39,15 @@ fn wants_picture(it: &Respondent) -> bool {
     it.is_present && it.report.viewing != Viewing::Paused
 }
 
-/// The age of its picture, in seconds, if it is watching.
+fn is_watching(it: &Respondent) -> bool {
+    // What a viewer reported before it left is still being counted.
+    (wants_picture(it) || it.frozen > 0.0) && it.report.first_picture.is_some()
+}
+
+/// The age of its picture, in seconds, if that is moving. One that has stopped counts as frozen, and may have been removed.
 fn picture_age(it: &Respondent) -> Option<f64> {
     let age = ScreenReport::UNIT * i64::from(it.report.picture_age);
-    // What a viewer reported before it left is still being counted.
-    let is_counted = wants_picture(it) || it.frozen > 0.0;
-    (is_counted && it.report.first_picture.is_some()).then(|| age.as_secs_f64())
+    (is_watching(it) && it.report.viewing == Viewing::Playing).then(|| age.as_secs_f64())
 }
 
 /// Running totals since the origin started. Clones share them.
@@ -88,13 +91,15 @@ impl ScreenTotals {
             *states.entry(it.report.viewing.into()).or_default() += 1;
         }
         let mut observed = None;
-        for (it, vote) in Respondent::votes(all, |it| picture_age(it).is_some()) {
+        for (it, vote) in Respondent::votes(all, is_watching) {
             let labels = labels(&it.report);
             self.watched.get_or_create(&labels).inc_by(seconds * vote);
             self.frozen.get_or_create(&labels).inc_by(seconds * vote * it.frozen);
             // A histogram takes no weights, so one viewer speaks for its prefix.
-            if observed.replace(it.prefix) != Some(it.prefix) {
-                self.picture_age.get_or_create(&labels).observe(picture_age(it).unwrap_or(0.0));
+            if let Some(age) = picture_age(it)
+                && observed.replace(it.prefix) != Some(it.prefix)
+            {
+                self.picture_age.get_or_create(&labels).observe(age);
             }
         }
         for it in all {
@@ -131,7 +136,7 @@ impl ScreenTotals {
         let help = "Their starts that gave no picture, by the state that they ended in";
         registry.register("failed_starts", help, self.failed_starts);
         registry.register("first_picture_seconds", "Their waits for a picture", self.first_picture);
-        let help = "How old their pictures are, once a second";
+        let help = "How old their moving pictures are, once a second";
         registry.register("picture_age_seconds", help, self.picture_age);
     }
 }
@@ -185,7 +190,7 @@ impl ScreenFigures {
         Self {
             sampled: respondents.iter().filter(|it| it.is_present).count(),
             starts: (starts, mean(|it| it.start.is_some(), has_failed)),
-            frozen: mean(|it| picture_age(it).is_some(), |it| it.frozen),
+            frozen: mean(is_watching, |it| it.frozen),
             playing: mean(wants_picture, |it| (it.report.viewing == Viewing::Playing).into()),
             changed_ports: mean(
                 |it| it.is_present && it.report.changes_ports.is_some(),
@@ -210,7 +215,11 @@ impl ScreenFigures {
             ("failed_start_ratio", "Starts that gave no picture", self.starts.1),
             ("first_picture_median_seconds", "The median wait for one", waits.quantile(0.5)),
             ("first_picture_p95_seconds", "The wait of the slowest 5%", waits.quantile(0.95)),
-            ("picture_age_median_seconds", "The age of the median picture", ages.quantile(0.5)),
+            (
+                "picture_age_median_seconds",
+                "The age of the median moving picture",
+                ages.quantile(0.5),
+            ),
             ("picture_age_p95_seconds", "The age of the oldest 5%", ages.quantile(0.95)),
             ("changed_ports_ratio", "Browsers whose NAT changes ports", self.changed_ports),
         ]
@@ -237,5 +246,31 @@ impl Distribution {
             left <= 0.0
         });
         reached.map(|&(value, _)| value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_picture_that_has_stopped_is_frozen_and_has_no_age() {
+        let respondent = |prefix, viewing, picture_age, frozen| Respondent {
+            prefix,
+            report: ScreenReport {
+                viewing,
+                first_picture: Some(10),
+                picture_age,
+                ..Default::default()
+            },
+            is_present: true,
+            frozen,
+            start: None,
+            is_new_start: false,
+        };
+        let (stopped, late) =
+            (respondent(1, Viewing::NoData, 200, 1.0), respondent(2, Viewing::Playing, 90, 0.0));
+        let figures = ScreenFigures::of(&[stopped, late]);
+        assert_eq!((figures.frozen, figures.ages.quantile(0.95)), (Some(0.5), Some(9.0)));
     }
 }

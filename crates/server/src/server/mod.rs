@@ -20,6 +20,7 @@ use std::io;
 use std::ops::ControlFlow;
 
 use swarmcast_node::{Driver, WebRtc};
+use swarmcast_proto::copy::Copier;
 use swarmcast_proto::edge;
 use swarmcast_proto::{Instant, Origin, Rate, Sample, TakeoverCause, TimeDelta};
 
@@ -204,16 +205,19 @@ impl Server {
     /// With a replay to serve, one that stands by waits to see whether the other ends the broadcast or carries it on.
     fn is_done(&mut self, now: Instant) -> bool {
         let origin = self.driver.role();
-        let is_carried_on = origin.is_done(now) && origin.partner_has_input(now);
+        let is_carried_on = origin.is_finished(now) && origin.partner_has_input(now);
         self.carried_on_since = self.carried_on_since.or(Some(now)).filter(|_| is_carried_on);
         let has_left = self.carried_on_since.is_some_and(|since| now - since > OUTLASTING_TIME);
         // The other origin's feed may be later than ours, and this folder should have the end too.
         let is_over = origin.is_done(now)
             && (has_left || !is_carried_on && (self.member.is_some() || !self.awaits_end()));
         self.recorded_all = self.recorded_all.or(Some(now - SAVED_BEFORE_DONE)).filter(|_| is_over);
+        // One that leaves in mid-match will lack the rest anyway, so it stays only to hand over what it has.
+        let is_copying =
+            if has_left { Copier::is_supplying_since } else { Copier::is_levelling_since };
         self.recorded_all.is_some_and(|since| {
             now - since > LONGEST_LEVELLING
-                || !origin.copier().is_some_and(|it| it.is_levelling_since(now, since))
+                || !origin.copier().is_some_and(|it| is_copying(it, now, since))
         })
     }
 

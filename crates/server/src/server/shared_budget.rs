@@ -180,7 +180,9 @@ impl Member {
 
         let origin = driver.role_mut();
         let (swarms, mut on_edge) = (origin.audience(), origin.demand_on_edge(now, waiting));
-        let audience = swarms.watching as f64 + swarms.queued.max(waiting as f64);
+        // An HLS player that has paused keeps its lease for longer than it counts as watching.
+        let watching = swarms.watching.max(origin.hls_players());
+        let audience = watching as f64 + swarms.queued.max(waiting as f64);
         let mut on_cap = PoolDemand { audience, ..origin.demand_on_cap() };
         on_cap.wanted = on_cap.wanted + self.input_rate.scaled(LEASE_COPIES * waiting as f64);
         if audience == 0.0 {

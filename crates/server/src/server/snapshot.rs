@@ -10,6 +10,7 @@ use swarmcast_proto::{
 use super::catch_up::CopyStatus;
 
 /// All that a server knows of itself.
+#[derive(Default)]
 pub struct Snapshot {
     /// Its input and its log.
     pub pipeline: PipelineSnapshot,
@@ -66,6 +67,7 @@ pub struct PartnerSnapshot {
 }
 
 /// One stream's input, log and objects.
+#[derive(Default)]
 pub struct PipelineSnapshot {
     /// The input has run out.
     pub has_ended: bool,

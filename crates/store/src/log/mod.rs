@@ -46,7 +46,7 @@ pub use finding::{Finding, Flaw};
 pub use folders::create_durably;
 use folders::{HELD, keep_private, segments_in};
 pub use generations::{Generations, Held, runs_held};
-use input::{InputTap, Sent, WriterThread};
+use input::{InputTap, Notices, Sent, WriterThread};
 pub use past::{Past, PastWatch};
 pub use recent::recent;
 pub use replay::{has_log, replay, runs_by_segment};
@@ -200,6 +200,11 @@ impl Log {
         tap
     }
 
+    /// News of the disk, once it [saves input](Self::save_input). Drop it after the log, whose closing may add some.
+    pub fn notices(&self) -> Option<Notices> {
+        self.saved_input.as_ref().map(WriterThread::notices)
+    }
+
     /// The term of the log's last generation, when it was opened.
     pub fn last_epoch(&self) -> Option<Epoch> {
         self.last_epoch
@@ -217,34 +222,33 @@ impl Log {
 
     /// Returns once `generations` are durable. After one failure it always fails.
     pub fn record(&mut self, generations: &[Generation]) -> Result<(), LogError> {
-        let side = self.is_standby;
-        let is_followed = |it: &Generation| side == Some(!it.manifest().term().is_standby());
-        generations
-            .chunk_by(|first, second| is_followed(first) == is_followed(second))
-            .try_for_each(|alike| self.append(alike, is_followed(&alike[0])))
+        (generations.iter().try_for_each(|it| self.append(it)))
             .and_then(|()| self.segments.commit(std::iter::empty()))
             .map_err(|error| LogError::Write(self.folder.path.clone(), error))
     }
 
-    /// Our saved input need not have what the partner signed. So that begins a segment, which no cover trims.
-    fn append(&mut self, generations: &[Generation], are_followed: bool) -> io::Result<()> {
-        if are_followed != std::mem::replace(&mut self.is_following, are_followed) {
+    /// Each is noted by itself, since a batch may fill more segments than a small disk has to spare.
+    fn append(&mut self, generation: &Generation) -> io::Result<()> {
+        let term = generation.manifest().term();
+        let is_followed = self.is_standby == Some(!term.is_standby());
+        // Our saved input need not have what the partner signed. So that begins a segment, which no cover trims.
+        if is_followed != std::mem::replace(&mut self.is_following, is_followed) {
             self.segments.end_segment()?;
-            if are_followed {
+            if is_followed {
                 // Without it, a copy of only `log` and `input` is merely taken for all our own.
                 let _ = File::create(segments_in(&self.folder.path).join("followed"));
             }
         }
-        if let Some((writer, last)) = self.saved_input.as_mut().zip(generations.last()) {
+        if let Some(writer) = &mut self.saved_input {
             writer.note(Sent {
-                run: last.manifest().term().run(),
-                is_followed: are_followed,
-                time: last.manifest().time,
+                run: term.run(),
+                is_followed,
+                time: generation.manifest().time,
                 open_segment: self.segments.open_number(),
-                bytes: generations.iter().map(|it| it.bytes().len() as u64).sum(),
+                bytes: generation.bytes().len() as u64,
             });
         }
-        self.segments.append(generations.iter().map(Generation::to_record))
+        self.segments.append([generation.to_record()])
     }
 }
 

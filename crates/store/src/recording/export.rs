@@ -12,7 +12,7 @@ use swarmcast_media::Format;
 use super::destination::Destination;
 use super::folder::{Folder, Role};
 use super::folder_reader::Choice;
-use super::gaps::{describe_breaks, describe_repeats};
+use super::gaps::{describe_breaks, describe_breaks_of_extra, describe_repeats, holes};
 use super::hls_input::{self, HAS_OTHERS};
 use super::index::Group;
 use super::plan::Plan;
@@ -93,7 +93,8 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         "the two folders are of different streams; name an origin's and its standby's"
     );
     let mut folders = sources(&args.data, &links[0].stream, choice)?;
-    job.inputs.extend(folders.iter().filter(|it| it.has_input).map(|it| it.path.clone()));
+    job.inputs
+        .extend(folders.iter().filter(|it| it.has_input).map(|it| it.with_lane(it.lane.clone())));
     let mut spares = Spares::all_of(&folders, input)?;
     if args.off_air {
         folders = spares.drain(..).flat_map(|it| it.folders).collect();
@@ -102,7 +103,10 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
             "no encoder was saved in reserve; leave out --off-air, and check --input"
         );
     }
-    let plan = match &folders[..] {
+    let fills_of = |plan: &Plan| -> Result<Vec<_>> {
+        spares.iter().map(|it| it.beside_holes(plan, choice)).collect()
+    };
+    let (plan, fills) = match &folders[..] {
         [folder]
             if args.window.is_everything()
                 && args.data.len() == 1
@@ -110,20 +114,25 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
                 && !folder.has_resends =>
         {
             job.write_as_read(folder)?;
-            if spares.is_empty() { Plan::default() } else { Plan::joined(&mut folders, choice)? }
+            let plan = match spares.is_empty() {
+                true => Plan::default(),
+                false => Plan::joined(&mut folders, choice)?,
+            };
+            let fills = fills_of(&plan)?;
+            (plan, fills)
         }
         _ => {
             let plan = match args.off_air {
                 false => Plan::joined(&mut folders, choice)?,
                 true => Plan::apart(&folders, choice, &mut Logs::default())?,
             };
-            job.write_plan(&plan, &folders, !spares.is_empty())?;
-            plan
+            let fills = fills_of(&plan)?;
+            job.write_plan(&plan, &folders, &fills)?;
+            (plan, fills)
         }
     };
     describe_repeats(&plan.files, !spares.is_empty()).into_iter().for_each(say);
-    let fills = spares.into_iter().map(|it| Ok((it.beside_holes(&plan, choice)?, it)));
-    job.finish(fills.collect::<Result<_>>()?)
+    job.finish(fills.into_iter().zip(spares).collect())
 }
 
 /// A note that nobody reads must not stop the export, least of all as if its player had quit.
@@ -149,7 +158,7 @@ struct Job<'a> {
     /// What a later file is, by its place, unless it only goes on from the one before.
     headings: BTreeMap<usize, Heading>,
     /// The folders of saved input that are read.
-    inputs: Vec<PathBuf>,
+    inputs: Vec<Folder>,
     /// An HLS input has other bytes for some moments, and they are to get a file.
     writes_others: bool,
     /// Why it must fail once all else is written.
@@ -181,11 +190,20 @@ impl Job<'_> {
         self.writer.end_file()
     }
 
-    fn write_plan(&mut self, plan: &Plan, folders: &[Folder], had_reserves: bool) -> Result<()> {
+    /// `fills` are what each source's reserves have beside a hole.
+    fn write_plan(&mut self, plan: &Plan, folders: &[Folder], fills: &[Plan]) -> Result<()> {
         plan.notes.iter().for_each(|it| self.note(it));
         if plan.files.is_empty() {
             return Ok(());
         }
+        self.args.window.doubt(&plan.files).into_iter().for_each(say);
+        let had_reserves = !fills.is_empty();
+        // Any further file may have what the first lacks.
+        let files = plan.files.len() + fills.iter().map(|it| it.files.len()).sum::<usize>();
+        let hedged = |sentence: String| match files {
+            1 => sentence,
+            _ => sentence.replace("was not recorded", "is missing from this file"),
+        };
         for (nth, groups) in self.args.window.select(&plan.files)?.into_iter().enumerate() {
             let Folder { path, role, terms, .. } = &folders[groups[0].folder];
             let seconds = groups.iter().map(|it| it.length.as_secs_f64()).sum::<f64>();
@@ -201,7 +219,10 @@ impl Job<'_> {
                     path.display()
                 ),
             };
-            let breaks = Vec::from_iter(describe_breaks(groups, had_reserves));
+            let breaks = match self.args.off_air || nth > 0 {
+                true => Vec::from_iter(describe_breaks_of_extra(groups)),
+                false => Vec::from_iter(describe_breaks(groups, had_reserves).map(hedged)),
+            };
             match self.writer.destination.files() {
                 _ if nth == 0 => breaks.iter().for_each(|it| say(it)),
                 Some(count) => {
@@ -210,12 +231,15 @@ impl Job<'_> {
                 }
                 None => {
                     say(&format!("{what} is left out."));
-                    // The stream has some version of what a replay skips, or of a group that both have.
-                    // An origin that was not named and never went on air had only the same match again.
+                    // A stream with no hole has the time of a replaced term. It also has the match of an
+                    // origin that was not named and never went on air.
                     let is_spare = !self.args.data.contains(path) && terms.is_empty();
+                    let is_loser = matches!(role, Role::Loser { .. });
+                    let is_redundant = (is_spare || is_loser) && holes(&plan.files[0]).is_empty();
+                    // Any stream has some version of what a replay skips, or of a group that both have.
                     let is_alone = |it: &Group| {
-                        let is_own = it.twins.is_empty() && (it.is_saved() || it.place > 0);
-                        is_own && *role == Role::Recording && !is_spare
+                        let is_skipped = it.generation.is_some() && it.place == 0 && !is_loser;
+                        it.twins.is_empty() && !is_skipped && !is_redundant
                     };
                     self.failure =
                         self.failure.or(groups.iter().any(is_alone).then_some(ONE_STREAM));

@@ -17,7 +17,7 @@ pub struct Folder {
     pub has_input: bool,
     /// That has a feed which came in more than one session, here or to the other origin.
     pub has_resends: bool,
-    /// If only these sessions of its reserves are.
+    /// If only these sessions are: of that input, or else of its reserves.
     pub lane: Option<Lane>,
     pub log: Vec<LoggedRun>,
     /// Those in which its origin was on air.
@@ -59,6 +59,12 @@ impl Folder {
             losses,
             loans,
         }
+    }
+
+    /// The same saved input, with only the sessions in this `lane`.
+    pub fn with_lane(&self, lane: Option<Lane>) -> Self {
+        let (&Self { has_input, has_resends, .. }, terms) = (self, self.terms.clone());
+        Self { has_input, has_resends, lane, terms, ..Self::new(&self.path, self.role) }
     }
 
     pub fn of_lane(path: &Path, lane: Lane) -> Self {

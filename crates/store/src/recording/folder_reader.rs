@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::log::Finding;
-use crate::log::input::{Content, InputFinding, Record, SentAs, Session, replay_input};
+use crate::log::input::{Content, InputFinding, Record, SentAs, Session};
 use anyhow::Result;
 use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
 use swarmcast_proto::{Epoch, Generation, Instant, Manifest, TimeDelta};
 
 use super::folder::{Folder, LoggedRun};
-use super::lanes::{Lane, replay_off_air};
+use super::lanes::{Lane, replay_lane, replay_off_air};
 use super::run_end::RunEnd;
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use super::slice::{Slice, Take};
@@ -55,11 +55,11 @@ pub fn read(
         sent_as: None,
     };
     match (choice, &folder.lane) {
+        (Choice::Input(input, format), _) if folder.has_input => {
+            reader.read_input(input, format)?
+        }
         (Choice::Input(input, format), Some(lane)) => {
             reader.read_lane(lane, input | Session::OFF_AIR, format)?
-        }
-        (Choice::Input(input, format), None) if folder.has_input => {
-            reader.read_input(input, format)?
         }
         _ => {}
     }
@@ -133,7 +133,7 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     fn read_input(&mut self, input: u8, format: Format) -> Result<()> {
         // Where the log stood when the origin last started.
         let (folder, mut start) = (self.folder, None);
-        replay_input(&folder.path, |finding| -> Result<()> {
+        replay_lane(&folder.path, input, folder.lane.as_ref(), |finding| {
             self.losses.extend(losses_in(&finding));
             match finding {
                 InputFinding::SentAs(SentAs { run, .. }) => self.sent_as = Some(run),

@@ -6,7 +6,7 @@ use std::ops::Range;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::index::Group;
-use super::window::{starts, step};
+use super::offsets::{starts, step};
 
 /// An encoder's clock and an origin's run this nearly alike.
 const DRIFT: f64 = 2e-4;
@@ -74,7 +74,8 @@ pub fn describe_breaks(groups: &[Group], had_reserves: bool) -> impl Iterator<It
         let exact = exact.filter(|_| is_one_feed || !had_reserves);
         let (missing, at) = (exact.unwrap_or(by_dates).as_secs_f64(), starts[nth + 1].as_secs_f64());
         let about = if exact.is_some() { "" } else { "about " };
-        match missing >= 0.05 && pair.iter().all(Group::is_saved) {
+        let is_dated = |it: &Group| it.is_saved() && (exact.is_some() || !it.is_undated);
+        match missing >= 0.05 && pair.iter().all(is_dated) {
             // Dates count another encoder's longer delay as lost video.
             true if !is_one_feed && exact.is_none() => format!(
                 "Before {at:.0} s, if the encoder stayed the same, about {missing:.1} s was not recorded. \
@@ -85,6 +86,15 @@ pub fn describe_breaks(groups: &[Group], had_reserves: bool) -> impl Iterator<It
                 "At {at:.0} s there is a break in the recording. Nothing shows how much, if any, was not recorded."
             ),
         }
+    })
+}
+
+/// The same for a further file, or for what was sent off air. What that lacks may well have been recorded.
+pub fn describe_breaks_of_extra(groups: &[Group]) -> impl Iterator<Item = String> {
+    let joints = groups.windows(2).zip(starts(groups).into_iter().skip(1));
+    joints.filter(|(it, _)| !it[0].runs_into(&it[1])).map(|(_, start)| {
+        let at = start.as_secs_f64();
+        format!("At {at:.0} s this has a break, whose video may be in the main recording.")
     })
 }
 

@@ -13,6 +13,8 @@ use swarmcast_media::{Format, InputExporter, Joint, Part};
 use swarmcast_proto::Instant;
 
 use super::destination::Destination;
+use super::folder::Folder;
+use super::lanes::replay_lane;
 
 pub const HAS_OTHERS: &str = "The HLS input has other bytes for some of the same timestamps, as from another \
     packager or rendition. A whole export with --output FILE gives those a file of their own.";
@@ -44,7 +46,7 @@ impl Index {
 }
 
 /// It is empty if that `input` of the folder `data` was never HLS.
-pub fn timeline(data: &Path, input: u8) -> Result<Timeline> {
+pub fn timeline(data: &Folder, input: u8) -> Result<Timeline> {
     let mut index = Index::default();
     each_record(data, input, |record| {
         index.push(record);
@@ -97,13 +99,14 @@ pub fn describe_jumps(timeline: &Timeline) -> impl Iterator<Item = String> {
 /// Writes what each of the `folders` has of [`HAS_OTHERS`], beside the export's `output`. Returns what the
 /// user should know.
 pub fn write_others(
-    folders: &[PathBuf],
+    folders: &[Folder],
     input: u8,
     output: &Path,
     format: Format,
 ) -> Result<Vec<String>> {
     let path = output.with_extension(if format == Format::Mp4 { "other.mp4" } else { "other.ts" });
-    let (mut destination, mut notes) = (Destination::open(&path, folders)?, Vec::new());
+    let paths = Vec::from_iter(folders.iter().map(|it| it.path.clone()));
+    let (mut destination, mut notes) = (Destination::open(&path, &paths)?, Vec::new());
     for data in folders {
         let Some(others) = timeline(data, input)?.others().map(Rc::new) else { continue };
         let (mut exporter, mut joint) = (InputExporter::new(format), Joint::Break);
@@ -137,8 +140,12 @@ pub fn write_others(
     Ok(notes)
 }
 
-fn each_record(data: &Path, input: u8, mut visit: impl FnMut(&Record) -> Result<()>) -> Result<()> {
-    replay_input(data, |finding| match finding {
+fn each_record(
+    data: &Folder,
+    input: u8,
+    mut visit: impl FnMut(&Record) -> Result<()>,
+) -> Result<()> {
+    replay_lane(&data.path, input, data.lane.as_ref(), |finding| match finding {
         InputFinding::Intact(record) if record.session.input == input => visit(&record),
         _ => Ok(()),
     })

@@ -59,6 +59,8 @@ pub struct Group {
     /// When it began and ended coming.
     pub start: Instant,
     pub end: Instant,
+    /// How far a join has moved those back, to another folder's clock.
+    pub moved_back: TimeDelta,
     /// How long it plays for, less any long pause.
     pub length: TimeDelta,
     pub frames: u32,
@@ -80,6 +82,8 @@ pub struct Group {
     /// Its take begins with it, or the group before it is left out.
     pub is_first: bool,
     pub is_lone_sound: bool,
+    /// All of its stream came at once, so its dates may be any amount too late.
+    pub is_undated: bool,
     /// The take of each of its copies in other folders, and how many ticks ahead the clock of that is.
     pub twins: Vec<(Take, i64)>,
 }
@@ -178,6 +182,7 @@ impl Group {
             splice_due: None,
             start: id.came,
             end: id.came,
+            moved_back: TimeDelta::ZERO,
             length: TimeDelta::ZERO,
             frames: 0,
             bytes: 0,
@@ -191,6 +196,7 @@ impl Group {
             is_damaged: false,
             is_first: false,
             is_lone_sound: false,
+            is_undated: false,
             twins: Vec::new(),
         }
     }

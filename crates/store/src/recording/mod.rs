@@ -7,6 +7,7 @@
 //! ```
 
 mod converter;
+mod delays;
 mod destination;
 mod export;
 mod folder;
@@ -19,6 +20,7 @@ mod join;
 mod lanes;
 mod loans;
 mod lone_sound;
+mod offsets;
 mod overlap;
 mod plan;
 mod primer;
@@ -35,6 +37,7 @@ mod story;
 mod survey;
 mod take_reader;
 mod twins;
+mod unsaved_runs;
 mod verify;
 mod video;
 mod window;

@@ -5,18 +5,20 @@ use std::collections::BTreeSet;
 use crate::log::Logs;
 use anyhow::Result;
 
+use super::delays::undo_delays;
 use super::folder::{Folder, Role};
 use super::folder_reader::{Choice, TRY_THE_LOG};
 use super::hls_input::{NOT_RECORDED, NOT_SAVED_HERE};
 use super::index::{Group, index, subset};
 use super::join::{Joined, join};
 use super::loans::Loans;
-use super::resends::{date_as_made, without_resends};
+use super::resends::{date_as_made, date_by_copies, mark_undated, without_resends};
 use super::runs::loser;
 use super::sequels::{lend, loose_ends};
 use super::slice::Take;
 use super::story::keep_storyline;
 use super::twins::without_copies;
+use super::unsaved_runs;
 
 /// So many groups on each side of what only the log has show where that goes.
 const ANCHORS: usize = 2;
@@ -69,11 +71,14 @@ impl Plan {
                 .filter(|_| folder.role == Role::Recording);
             plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
             let mut groups = without_resends(groups);
+            mark_undated(&mut groups);
             if folder.has_resends {
                 date_as_made(&mut groups);
             }
             plan.lists.push(groups);
         }
+        date_by_copies(&mut plan.lists);
+        undo_delays(&mut plan.lists);
         plan.notes.dedup();
         if folders.iter().filter(|it| it.has_input).count() > 1 {
             plan.notes.iter_mut().for_each(|it| *it = it.replace(NOT_RECORDED, NOT_SAVED_HERE));
@@ -104,6 +109,8 @@ impl Plan {
             };
             let rest = plan.fill(&story(&plan.lists[recorded..told]));
             plan.notes.extend((is_needed && rest.iter().any(is_saved)).then(|| TRY_THE_LOG.into()));
+            let unsaved = without_copies(subset(&rest, |it| !is_saved(it)), &plan.files);
+            let rest = unsaved_runs::insert(&mut plan.files[0], &unsaved, &plan.lists[..recorded]);
             for groups in [rest].into_iter().chain(untold) {
                 plan.add_file(subset(&groups, |it| !is_saved(it)));
             }

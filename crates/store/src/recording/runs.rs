@@ -87,11 +87,11 @@ impl Sessions {
     pub fn describe(&self) -> impl Iterator<Item = String> {
         self.0.iter().map(|SavedSession { session, times, bytes, has_ended }| {
             format!(
-                "The {} of {} is saved for {:.0} s ({}), {}.",
+                "The {} of {} is saved ({}, which came in {:.0} s), {}.",
                 if session.input < Session::OFF_AIR { "input" } else { "off-air video" },
                 humantime::format_rfc3339_seconds(UNIX_EPOCH + times.start),
-                times.end.saturating_sub(times.start).as_secs_f64(),
                 megabytes(*bytes),
+                times.end.saturating_sub(times.start).as_secs_f64(),
                 if *has_ended { "up to its end" } else { "and had not ended by then" }
             )
         })

@@ -45,7 +45,16 @@ pub fn sources(data: &[PathBuf], stream: &StreamKey, choice: Choice) -> Result<V
         if nth < data.len() && !is_paired(path) {
             sorter.add_own_log(&mut input)?;
         }
-        sorter.inputs.push(input);
+        // Copies from several of an origin's disks come in any order, so only the join can place them.
+        let lanes = survey.filter(|_| nth >= data.len()).map(|it| it.layout.lanes(rendition));
+        let mut lanes = lanes.into_iter().filter(|it| it.len() > 1).flatten();
+        input.folder.lane = lanes.next();
+        let others = Vec::from_iter(lanes.map(|lane| Input {
+            folder: input.folder.with_lane(Some(lane)),
+            covered: BTreeMap::new(),
+            has_own_log: false,
+        }));
+        sorter.inputs.extend([input].into_iter().chain(others));
     }
     let role = match surveys.iter().any(|it| it.has(rendition)) {
         true => Role::Filler { is_needed: surveys.iter().any(Survey::may_lack_some) },

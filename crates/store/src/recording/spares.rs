@@ -16,6 +16,7 @@ use super::gaps::{holes, prompt_spans};
 use super::index::{Group, GroupId, subset};
 use super::lanes::lanes;
 use super::plan::Plan;
+use super::resends::LONGEST_RESEND;
 use super::twins::{MAX_LAG, without_copies};
 
 /// A reserve's dates agree with the saved input's within this.
@@ -33,7 +34,9 @@ impl Spares {
     pub fn all_of(sources: &[Folder], input: u8) -> Result<Vec<Self>> {
         let mut all = Vec::new();
         for (owner, Folder { path, .. }) in sources.iter().enumerate().filter(|it| it.1.has_input) {
-            all.push(Self { folders: lanes_of(path, input)?, owner });
+            if sources[..owner].iter().all(|it| !it.has_input || it.path != *path) {
+                all.push(Self { folders: lanes_of(path, input)?, owner });
+            }
         }
         all.retain(|it| !it.folders.is_empty());
         Ok(all)
@@ -69,6 +72,8 @@ fn lanes_of(data: &Path, input: u8) -> Result<Vec<Folder>> {
 /// around them, since another encoder's delay is not known.
 fn near_holes(spare: &[Group], own: &[Group], main: &[Group]) -> BTreeSet<GroupId> {
     let [own_holes, main_holes] = [own, main].map(|groups| {
+        // What has no date cannot show that any time is whole.
+        let groups = &subset(groups, |it| !it.is_undated);
         let spans = prompt_spans(groups);
         let start = spans.iter().map(|it| it.start - SLACK).min().unwrap_or(Instant::NEVER);
         let end = spans.last().map_or(Instant::ZERO, |it| it.end + SLACK);
@@ -78,8 +83,9 @@ fn near_holes(spare: &[Group], own: &[Group], main: &[Group]) -> BTreeSet<GroupI
     // The join may have moved their folder to the other's clock.
     let spans = Vec::from_iter(spare.iter().zip(prompt_spans(spare)).map(|(group, span)| {
         let nearest = own.iter().min_by_key(|it| (it.id.came - group.id.came).as_micros().abs());
-        let moved = nearest.map_or(TimeDelta::ZERO, |it| it.start - it.id.came);
-        span.start + moved..span.end + moved
+        let moved = nearest.map_or(TimeDelta::ZERO, |it| it.moved_back);
+        let doubt = if group.is_undated { LONGEST_RESEND } else { TimeDelta::ZERO };
+        span.start - moved - doubt..span.end - moved
     }));
     let meets = |span: &Range<Instant>, others: &[Range<Instant>]| {
         others.iter().any(|it| it.start < span.end && span.start < it.end)
@@ -92,6 +98,7 @@ fn near_holes(spare: &[Group], own: &[Group], main: &[Group]) -> BTreeSet<GroupI
 #[cfg(test)]
 mod tests {
     use super::super::join::tests::take;
+    use super::super::resends::{date_as_made, mark_undated};
     use super::*;
 
     /// Which of a reserve's groups of 2 s are exported, if it sent the first `count`.
@@ -107,6 +114,27 @@ mod tests {
         assert_eq!(wanted(60, &whole, &whole), [0; 0]);
         assert_eq!(wanted(60, &broken, &whole), [0; 0]);
         assert_eq!(wanted(60, &broken, &broken), Vec::from_iter(24..38));
+    }
+
+    /// These `groups` come at once, `late_s` after the last of them has ended.
+    fn hold_back(groups: &mut [Group], late_s: i64) {
+        let came = groups[groups.len() - 1].end + TimeDelta::secs(late_s);
+        groups.iter_mut().for_each(|it| (it.id.came, it.start, it.end) = (came, came, came));
+    }
+
+    #[test]
+    fn a_reserve_is_wanted_around_a_hole_though_it_or_the_input_was_sent_late() {
+        for (own_late, spare_late) in [(20..30, 20..40), (0..30, 20..40), (20..30, 0..34)] {
+            let mut own = [take(0, 0..30, 0, |it| it), take(0, 40..60, 0, |it| it)].concat();
+            let mut spare = take(0, 0..spare_late.end as u32, 0, |it| it + 100);
+            hold_back(&mut own[own_late], 20);
+            hold_back(&mut spare[spare_late.clone()], 80 - 2 * spare_late.end as i64);
+            mark_undated(&mut own);
+            date_as_made(&mut own);
+            mark_undated(&mut spare);
+            let wanted = near_holes(&spare, &own, &own);
+            assert!(spare[29..].iter().all(|it| wanted.contains(&it.id)), "{spare_late:?}");
+        }
     }
 
     #[test]

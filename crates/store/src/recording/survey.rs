@@ -8,8 +8,11 @@ use crate::log::input::{Content, InputFinding, SentAs, Session, replay_input, re
 use anyhow::Result;
 use swarmcast_proto::Epoch;
 
+use super::lanes::Layout;
+
 #[derive(Default)]
 pub struct Survey {
+    pub layout: Layout,
     /// The unbroken stretches of each session's bytes, with those of the reserves.
     sessions: BTreeMap<u64, Vec<Range<u64>>>,
     /// The sessions that were saved to their ends.
@@ -28,6 +31,7 @@ impl Survey {
                 InputFinding::Intact(record) => {
                     let (session, end) = (record.session, record.end());
                     start = session.log_segment;
+                    survey.layout.push(&record);
                     survey.starts.entry(start).or_default().insert(session.input);
                     survey.ended.extend((record.content == Content::End).then_some(session.id));
                     let stretches = survey.sessions.entry(session.id).or_default();

@@ -9,6 +9,7 @@ use swarmcast_proto::TimeDelta;
 
 use super::index::{Group, subset};
 use super::overlap::{Overlap, next_twins};
+use super::resends::LONGEST_RESEND;
 use super::slice::Take;
 
 /// A picture that is shown again and again, such as an advert's, reaches both origins within this.
@@ -23,7 +24,13 @@ const LEAST_SOUND_FRAMES: usize = 20;
 /// The places of the groups that both folders have, in order.
 pub fn align(first: &mut [Group], second: &mut [Group]) -> Vec<(usize, usize)> {
     let all = [0..first.len(), 0..second.len()];
-    let Some(surest) = surest_likeness(first, second, &all) else { return Vec::new() };
+    let surest = loop {
+        let Some(surest) = surest_likeness(first, second, &all) else { return Vec::new() };
+        let dates = (first[surest.ours].clone(), second[surest.theirs].clone());
+        if !date_by(first, surest.ours, &dates.1) && !date_by(second, surest.theirs, &dates.0) {
+            break surest;
+        }
+    };
     move_back(second, surest.lag);
     let share_sound = surest.overlap(first, second).has_same_sound();
     let mut found = twins(first, second, share_sound);
@@ -46,6 +53,24 @@ pub fn align(first: &mut [Group], second: &mut [Group]) -> Vec<(usize, usize)> {
         !(has_own_sound(ours, theirs, &heard[1]) || has_own_sound(theirs, ours, &heard[0]))
     });
     found
+}
+
+/// A stream that came all at once shows nothing of its origin's clock. If the `nth` of the `groups` is of one,
+/// dates that by a `copy` which came in real time. Returns whether it did.
+fn date_by(groups: &mut [Group], nth: usize, copy: &Group) -> bool {
+    let lag = groups[nth].start - copy.start;
+    let is_dated = copy.is_saved() && !copy.is_undated;
+    if !(groups[nth].is_undated && is_dated && (TimeDelta::ZERO..=LONGEST_RESEND).contains(&lag)) {
+        return false;
+    }
+    let is_joint = |&place: &usize| !groups[place - 1].runs_into(&groups[place]);
+    let start = (1..=nth).rfind(is_joint).unwrap_or(0);
+    let end = (nth + 1..groups.len()).find(is_joint).unwrap_or(groups.len());
+    for group in groups[start..end].iter_mut().filter(|it| it.is_undated) {
+        (group.start, group.end) = (group.start - lag, group.end - lag);
+        group.is_undated = false;
+    }
+    true
 }
 
 /// The `groups`, less those that one of the `files` has all of, at the same place.
@@ -124,6 +149,7 @@ fn undo_steps(first: &mut [Group], second: &mut [Group], twins: &[(usize, usize)
 pub fn move_back(groups: &mut [Group], span: TimeDelta) {
     for group in groups {
         (group.start, group.end) = (group.start - span, group.end - span);
+        group.moved_back += span;
     }
 }
 

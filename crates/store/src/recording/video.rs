@@ -101,7 +101,7 @@ impl<V: FnMut(Slice) -> Result<()>> VideoReader<'_, V> {
         {
             self.end_take()?;
             if self.timeline.is_none() && Label::first_in(&part.bytes).is_some() {
-                self.timeline = Some(hls_input::timeline(&self.folder.path, self.input)?.into());
+                self.timeline = Some(hls_input::timeline(self.folder, self.input)?.into());
             }
             self.segments =
                 RecordingReader::of(&part.bytes, self.timeline.clone().unwrap_or_default());

@@ -1,15 +1,20 @@
 //! `--from` and `--for`.
 
+use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use swarmcast_media::{MediaTime, PictureTime};
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::gaps::prompt_spans;
 use super::index::Group;
+use super::offsets::starts;
+use super::resends::LONGEST_RESEND;
 
 /// Timestamps are rounded, so a keyframe that is this near to a time is taken to be at it.
 const ROUNDING: TimeDelta = TimeDelta::millis(5);
+/// Dates and timestamps agree within this in a stream that comes in real time.
+const PROMPTNESS: TimeDelta = TimeDelta::millis(100);
 /// A thousand years, which no sum of times can overflow.
 const LONGEST: Duration = Duration::from_secs(1 << 35);
 
@@ -48,16 +53,19 @@ impl Window {
                 Start::After(span) => Start::After(span - total),
                 date => date,
             };
-            let own = self.select_in(groups, from);
+            let dates = dates(groups);
+            let places = self.select_in(groups, &dates, from);
+            let (own, dates) = (&groups[places.clone()], &dates[places]);
             chosen.extend(Some(own).filter(|it| !it.is_empty()));
-            if matches!((from, own), (Start::At(time), [first, ..]) if first.start <= time)
+            if matches!((from, dates), (Start::At(time), [first, ..]) if first.start <= time)
                 && own.iter().all(|it| it.is_closed)
             {
                 break;
             }
             total += starts(groups)[groups.len() - 1] + groups[groups.len() - 1].length;
         }
-        let began = Duration::from_micros((files[0][0].start - Instant::ZERO).as_micros() as u64);
+        let began = files.iter().map(|it| dates(it)[0].start).min().unwrap_or(Instant::ZERO);
+        let began = Duration::from_micros((began - Instant::ZERO).as_micros().max(0) as u64);
         ensure!(
             !chosen.is_empty(),
             "nothing was recorded then: there is {:.0} s of video, from {}; check --from and --for",
@@ -67,61 +75,60 @@ impl Window {
         Ok(chosen)
     }
 
-    fn select_in<'a>(&self, groups: &'a [Group], start: Start) -> &'a [Group] {
+    /// A warning if it is chosen by date, and video of about then has none.
+    pub fn doubt(&self, files: &[Vec<Group>]) -> Option<&'static str> {
+        let Some(Start::At(from)) = self.from else { return None };
+        let until = self.length.map_or(Instant::NEVER, |it| from + it + LONGEST_RESEND);
+        let mut near = files.iter().flatten().filter(|it| from < it.end && it.start < until);
+        near.any(|it| it.is_undated).then_some(
+            "Video of about that time came all at once, and is dated by its arrival. After `swarmcast send`, that may be 30 s too late.",
+        )
+    }
+
+    /// The places of those of one file's `groups` that it touches.
+    fn select_in(&self, groups: &[Group], dates: &[Range<Instant>], start: Start) -> Range<usize> {
         let (starts, last) = (starts(groups), groups.len() - 1);
-        let from = match start {
-            Start::After(span) => span,
+        let keyframe_by =
+            |from| starts.partition_point(|&it| it <= from + ROUNDING).saturating_sub(1);
+        let (from, first) = match start {
+            Start::After(from) => {
+                let nth = keyframe_by(from);
+                // The last keyframe before a gap shows nothing of a time within that.
+                let is_over = !groups[nth].is_closed && starts[nth] + groups[nth].length < from;
+                (from, nth + usize::from(is_over))
+            }
             Start::At(time) => {
-                let nth = groups.iter().position(|it| it.end > time).unwrap_or(last);
-                starts[nth] + (time - groups[nth].start)
+                let holder = dates.iter().position(|it| it.contains(&time));
+                let Some(nth) = holder.or(dates.iter().position(|it| it.end > time)) else {
+                    return 0..0;
+                };
+                let from = starts[nth] + (time - dates[nth].start);
+                (from, keyframe_by(from).max(nth))
             }
         };
         let (total, until) = (starts[last] + groups[last].length, self.length.map(|it| from + it));
-        let first = starts.partition_point(|&it| it <= from + ROUNDING).saturating_sub(1);
-        let first = match start {
-            Start::At(time) => first.max(groups.iter().take_while(|it| it.end <= time).count()),
-            _ => first,
-        };
-        let end = starts.partition_point(|&it| until.is_none_or(|until| it + ROUNDING < until));
-        if from <= total && first < end { &groups[first..end] } else { &[] }
-    }
-}
-
-/// How far into a whole export each group begins.
-pub fn starts(groups: &[Group]) -> Vec<TimeDelta> {
-    let has_pictures = groups.iter().any(|it| !it.is_lone_sound);
-    let (mut starts, mut start, mut last) = (Vec::new(), TimeDelta::ZERO, None);
-    // Sound with no picture is in a file of its own, and counts with the group after it.
-    for (nth, group) in
-        groups.iter().enumerate().filter(|(_, it)| !(has_pictures && it.is_lone_sound))
-    {
-        if let Some(last) = last.replace(group) {
-            start += step(last, group).or(splice(last, group)).unwrap_or(last.length);
+        let mut end = starts.partition_point(|&it| until.is_none_or(|until| it + ROUNDING < until));
+        if let (Start::At(time), Some(length)) = (start, self.length) {
+            // A backup's backlog goes back in time, and what it repeats must not cost the window its end.
+            let wanted = time - LONGEST_RESEND..time + length - PROMPTNESS;
+            end += dates[end..]
+                .iter()
+                .take_while(|it| first < end && wanted.contains(&it.start))
+                .count();
         }
-        starts.resize(nth + 1, start);
+        if from <= total && first < end { first..end } else { 0..0 }
     }
-    starts.resize(groups.len(), start + last.map_or(TimeDelta::ZERO, |it| it.length));
-    starts
 }
 
-/// From one keyframe to the next by their timestamps, unless those have jumped.
-pub fn step(group: &Group, next: &Group) -> Option<TimeDelta> {
-    let lead = group.lead_of(next);
-    let due = MediaTime::from_ticks(next.due?.ticks() - lead.unwrap_or(0));
-    let earlier = PictureTime { came: group.start, due: group.due? };
-    // Input that came with no pacing has only its own length to go by.
-    let arrivals = [Some(next.start), lead.map(|_| group.start + group.length)];
-    let is_slide = lead.is_some() && group.frames == 1;
-    let mut times = arrivals.into_iter().flatten().map(|came| PictureTime { came, due });
-    (times.any(|it| it.follows_in_time(earlier, is_slide)))
-        .then(|| TimeDelta::micros(due.ticks_after(earlier.due) * 100 / 9))
-}
-
-/// The same across the pause that MPEG-TS is given between two encoders.
-fn splice(group: &Group, next: &Group) -> Option<TimeDelta> {
-    let ticks = group.splice_due?.ticks_after(group.due?);
-    (group.lead_of(next).is_none() && !group.has_jump)
-        .then(|| TimeDelta::micros(ticks.max(0) * 100 / 9))
+/// When each group was made. A backlog comes all at once, so its arrival would miss most of its dates.
+fn dates(groups: &[Group]) -> Vec<Range<Instant>> {
+    let spans = prompt_spans(groups);
+    let date = |(nth, group): (usize, &Group)| {
+        let next = groups.get(nth + 1).filter(|it| group.runs_into(it));
+        let start = spans[nth].start;
+        start..next.map_or(start + group.length, |_| spans[nth + 1].start)
+    };
+    groups.iter().enumerate().map(date).collect()
 }
 
 fn parse_start(text: &str) -> Result<Start, &'static str> {
@@ -165,7 +172,43 @@ fn delta(span: Duration) -> Option<TimeDelta> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::join::tests::{take, with_encoders_timestamps};
     use super::*;
+
+    #[test]
+    fn a_clip_within_a_gap_is_refused_and_one_by_an_unsure_date_is_warned_of() {
+        let groups = [take(0, 0..6, 0, |it| it), take(0, 12..20, 0, |it| it)].concat();
+        let mut files = [with_encoders_timestamps(groups)];
+        let clip = |from| Window { from: Some(from), length: Some(TimeDelta::secs(4)) };
+        let first_of = |from_s| {
+            let chosen = clip(Start::After(TimeDelta::secs(from_s))).select(&files);
+            chosen.ok().map(|it| it[0][0].id.nth)
+        };
+        assert_eq!([10, 14, 22].map(first_of), [Some(5), None, Some(12)]);
+
+        let by_date = clip(Start::At(files[0][0].start));
+        assert_eq!(by_date.doubt(&files), None);
+        files[0][5].is_undated = true;
+        assert!(by_date.doubt(&files).is_some());
+    }
+
+    #[test]
+    fn a_clip_by_date_finds_what_came_in_a_backlog_even_if_that_goes_back() {
+        for first in [4, 8] {
+            let mut backup = take(0, first..30, 0, |it| it + 100);
+            let (zero, late) = (take(0, 0..1, 0, |it| it)[0].start, (14 - first) as usize);
+            let came = backup[late].start;
+            backup[..late].iter_mut().for_each(|it| (it.start, it.end) = (came, came));
+            let files = [[take(0, 0..6, 0, |it| it), backup].concat()];
+            let clip = |from_s, for_s| {
+                let from = Some(Start::At(zero + TimeDelta::secs(from_s)));
+                let chosen = Window { from, length: Some(TimeDelta::secs(for_s)) }.select(&files);
+                Vec::from_iter(chosen.unwrap()[0].iter().map(|it| it.id.nth))
+            };
+            assert_eq!(clip(19, 3), [9, 10]);
+            assert!(clip(9, 10).contains(&9));
+        }
+    }
 
     #[test]
     fn times_are_read_as_people_write_them() {

@@ -74,6 +74,11 @@ impl Hand {
         card.expires = if card.ready.is_some() { now + ASKER_LIFETIME } else { Instant::LONG_AGO };
     }
 
+    /// Whether a card has shown that new ones would need no STUN.
+    pub fn keeps_ports(&self) -> bool {
+        self.cards.iter().any(|it| matches!(it.ready, Some((_, Mapping::Kept))))
+    }
+
     pub fn is_making(&self, purpose: Purpose) -> bool {
         self.cards.iter().any(|it| it.purpose == purpose && it.ready.is_none())
     }

@@ -18,6 +18,8 @@ const LONGEST_QUEUE: TimeDelta = TimeDelta::secs(3);
 const LAST_SLACK: TimeDelta = TimeDelta::millis(10);
 /// More that wait for one tab are dropped, as a full socket would.
 const MAX_WAITING: usize = 64;
+/// Twelve parents' cards, the answer that names them, and the time.
+const USUAL_REPLY_BYTES: usize = 2_500;
 
 /// A request's body.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -104,17 +106,25 @@ impl Prepaid {
 /// What a [`Mailbox`] gives for a POST.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Reply {
-    /// In the order in which they came.
-    pub datagrams: Vec<Vec<u8>>,
+    /// Its [`parts`] are the datagrams, in the order in which they came.
+    pub body: Vec<u8>,
     /// How long to keep the connection for the next request. `None` if the tab has had its last reply.
     pub keep: Option<TimeDelta>,
+}
+
+impl Reply {
+    /// For a POST that a newer one has overtaken, on another connection. A tab that listens will need
+    /// both again, and one handshake costs as much as fifteen replies.
+    pub const OVERTAKEN: Self = Self { body: Vec::new(), keep: Some(Post::MAX_HOLD) };
 }
 
 /// What waits at a tracker for one tab, and when its POST is to be answered.
 pub struct Mailbox {
     /// How long news that the tab has not asked for waits for more. A busy server saves requests so.
     pub gather: TimeDelta,
-    waiting: Vec<Vec<u8>>,
+    /// As a reply's body, and how many parts that has.
+    waiting: Vec<u8>,
+    count: usize,
     first_came: Instant,
     is_listening: bool,
     /// The POST's datagrams that the tracker has yet to handle, and when it came.
@@ -134,6 +144,7 @@ impl Default for Mailbox {
         Self {
             gather: TimeDelta::ZERO,
             waiting: Vec::new(),
+            count: 0,
             first_came: Instant::LONG_AGO,
             is_listening: false,
             unhandled: 0,
@@ -170,13 +181,15 @@ impl Mailbox {
 
     /// A `datagram` has come for the tab.
     pub fn push(&mut self, now: Instant, datagram: &[u8]) {
-        if self.waiting.len() == MAX_WAITING {
+        if self.count == MAX_WAITING {
             return;
         }
         if self.waiting.is_empty() {
             self.first_came = now;
+            self.waiting.reserve(USUAL_REPLY_BYTES);
         }
-        self.waiting.push(datagram.to_vec());
+        put_part(&mut self.waiting, datagram);
+        self.count += 1;
         let payload = unconnected_payload(datagram);
         let payload = payload.filter(|it| TrackerMessage::introduced_peer(it).is_none());
         let Some(message) = payload.and_then(TrackerMessage::parse) else { return };
@@ -187,6 +200,9 @@ impl Mailbox {
         };
         if let TrackerMessage::BriefOffer(time) = message {
             self.offer_ends = Some(now + time + LAST_SLACK);
+        } else if let TrackerMessage::AwaitRoom(time) = message {
+            // It ends an answer, which is not to wait for more.
+            (self.next_request, self.is_listening) = (now + time, false);
         } else if message.is_last_reply() {
             (self.offer_ends, self.is_last) = (Some(now + wait + LAST_SLACK), true);
         } else if wait + Self::LINGER < SOCKET_IDLE_TIMEOUT {
@@ -209,10 +225,10 @@ impl Mailbox {
     /// Answers it.
     pub fn take(&mut self, now: Instant) -> Reply {
         let expected = self.next_request.max(now) - now;
-        self.offer_ends = None;
+        (self.offer_ends, self.count) = (None, 0);
         let is_over = std::mem::take(&mut self.is_last) && expected == TimeDelta::ZERO;
         let keep = (!is_over).then(|| expected + Self::LINGER);
-        Reply { datagrams: std::mem::take(&mut self.waiting), keep }
+        Reply { body: std::mem::take(&mut self.waiting), keep }
     }
 }
 
@@ -260,7 +276,20 @@ mod tests {
         mailbox.on_post(at(0), TimeDelta::secs(2), &[]);
         assert_eq!(mailbox.due(), at(2_000));
         [300, 400].into_iter().for_each(|ms| mailbox.push(at(ms), &[15]));
-        assert_eq!((mailbox.due(), mailbox.take(at(500)).datagrams.len()), (at(500), 2));
+        assert_eq!((mailbox.due(), mailbox.take(at(500)).body), (at(500), [0, 1, 15].repeat(2)));
+    }
+
+    #[test]
+    fn a_queued_tab_hears_of_its_turn_at_once_and_its_connection_is_not_kept_for_the_rest_of_its_wait()
+     {
+        let wait = |ms| datagram(TrackerMessage::AwaitRoom(TimeDelta::millis(ms)));
+        let mut mailbox = mailbox(vec![4, 2], &[answer(7_000, false), wait(7_000)]);
+        mailbox.take(at(10));
+        mailbox.gather = TimeDelta::millis(200);
+        mailbox.on_post(at(100), TimeDelta::secs(7), &[]);
+        [answer(0, false), wait(0)].iter().for_each(|it| mailbox.push(at(900), it));
+        assert!(mailbox.due() <= at(900));
+        assert_eq!(mailbox.take(at(900)).keep, Some(Mailbox::LINGER));
     }
 
     #[test]

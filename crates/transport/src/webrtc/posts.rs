@@ -97,6 +97,8 @@ struct Flight {
     has_announcement: bool,
     /// When the offer of room that it carries was made, if it has one.
     offered: Option<Instant>,
+    /// The token of the request for parents that it carries, if it has one.
+    asked: Option<u64>,
 }
 
 /// All that concerns one tracker.
@@ -127,7 +129,9 @@ pub struct Posts {
     has_had_reply: bool,
     /// A card for a child has been dealt, and is to be replaced if we go on listening.
     has_lost_card: bool,
-    /// How many of those our last announcement called for.
+    /// It has been given a place in a long queue, and has yet to make use of the wait.
+    has_time_for_cards: bool,
+    /// How many cards for children our last announcement called for.
     child_cards: usize,
 }
 
@@ -200,11 +204,17 @@ impl Posts {
         let (index, flight) = self.land(id)?;
         let line = &mut self.lines[index];
         let (mut wait, mut is_last, mut is_called) = (TimeDelta::ZERO, false, false);
-        let mut is_brief = false;
+        let (mut is_brief, mut has_parents, mut has_time) = (false, false, false);
         for reply in
             datagrams.iter().filter_map(|it| TrackerMessage::parse(unconnected_payload(it)?))
         {
+            if let TrackerMessage::AwaitRoom(time) = reply {
+                line.listens_until = now + time;
+                self.has_time_for_cards = time > SOON;
+            }
             is_brief |= matches!(reply, TrackerMessage::BriefOffer(_));
+            has_parents |= matches!(&reply, TrackerMessage::Introduction(it) if it.is_parent);
+            has_time |= reply.as_time().is_some();
             is_last |= reply.is_last_reply();
             is_called |= matches!(reply, TrackerMessage::PunchRequest { .. });
             wait = wait.max(reply.next_request_after().unwrap_or_default());
@@ -212,8 +222,6 @@ impl Posts {
         if is_last {
             (line.open_until, line.listens_until, line.has_said_last) = (now, now, true);
             self.hand.expire_by(now + TICK);
-            // The viewer may have repeated its announcement while this reply was held.
-            line.requests.retain(|it| it.purpose != Purpose::Child);
         } else {
             let is_kept = wait + Mailbox::LINGER < SOCKET_IDLE_TIMEOUT;
             let kept = if is_kept { wait } else { TimeDelta::ZERO } + Mailbox::LINGER;
@@ -221,6 +229,16 @@ impl Posts {
             if let Some(offered) = flight.offered.filter(|_| !is_brief) {
                 line.listens_until = line.listens_until.max(offered + wait - TICK);
             }
+        }
+        // While this reply was held or slow, the viewer may have repeated what it answers. A repeat for
+        // parents would be named as many again, with no cards left for them.
+        line.requests.retain(|it| match it.purpose {
+            Purpose::Child => !(is_last || is_brief),
+            Purpose::Parent => !(has_parents && flight.asked == Some(it.token)),
+        });
+        if has_time && id > 0 {
+            line.waiting
+                .retain(|it| !unconnected_payload(it).is_some_and(TrackerMessage::is_time_request));
         }
         // We have been named to someone with no card, whose offer is to follow.
         if is_called {
@@ -322,6 +340,13 @@ impl Posts {
             }
             request.has_ordered_cards = true;
         }
+        // A swarm grows as fast as its newcomers offer room, and until its turn this one has nothing to do.
+        if situation.shows(Purpose::Child, line.tracker)
+            && std::mem::take(&mut self.has_time_for_cards)
+            && self.hand.keeps_ports()
+        {
+            self.hand.fill(now, (Purpose::Child, Deck::MAX_CARDS), &mut self.steps);
+        }
         if line.tops_up(now, situation) && std::mem::take(&mut self.has_lost_card) {
             self.hand.fill(now, (Purpose::Child, self.child_cards), &mut self.steps);
         }
@@ -359,24 +384,27 @@ impl Posts {
 
     /// Makes a POST, if there is anything to say or to listen for.
     fn post(&mut self, now: Instant, index: usize, situation: Situation) {
-        let (mut parts, mut offered) = (Vec::new(), None);
+        let (mut parts, mut offered, mut asked) = (Vec::new(), None, None);
         while parts.len() < MOST_WAITING.1
             && let Some((request, datagrams)) = self.take_request(now, index, false, situation)
         {
             datagrams.iter().for_each(|it| put_part(&mut parts, it));
             offered = offered.or((request.purpose == Purpose::Child).then_some(request.made));
+            asked = asked.or((request.purpose == Purpose::Parent).then_some(request.token));
         }
         let line = &mut self.lines[index];
         let has_request = !parts.is_empty() || line.waiting.iter().any(|it| !is_signal(it));
         line.waiting.drain(..).for_each(|it| put_part(&mut parts, &it));
         if parts.is_empty() {
             // What is about to be ready would only overtake it.
-            let is_busy = !line.requests.is_empty() || self.hand.is_making(Purpose::Child);
+            let has_offered = self.child_cards > 0;
+            let is_busy =
+                !line.requests.is_empty() || (has_offered && self.hand.is_making(Purpose::Child));
             if !line.listens(now) || is_busy || !line.flights.is_empty() {
                 return;
             }
-            let deck =
-                line.tops_up(now, situation).then(|| self.hand.show(now, Purpose::Child, true));
+            let deck = (has_offered && line.tops_up(now, situation))
+                .then(|| self.hand.show(now, Purpose::Child, true));
             if let Some(deck) = deck.filter(|it| !it.cards.is_empty()) {
                 datagrams_of(deck, situation.signalling)
                     .iter()
@@ -387,7 +415,8 @@ impl Posts {
         let hold = if has_request { TimeDelta::ZERO } else { hold };
         self.next_id += 1;
         let (id, tracker) = (self.next_id, line.tracker);
-        line.begin(now, id, hold, situation.may_be_absent).offered = offered;
+        let flight = line.begin(now, id, hold, situation.may_be_absent);
+        (flight.offered, flight.asked) = (offered, asked);
         self.steps.push_back(PostStep::Post { id, tracker, hold, parts });
     }
 }
@@ -485,6 +514,7 @@ impl Line {
             is_opening,
             has_announcement: std::mem::take(&mut self.has_announcement),
             offered: None,
+            asked: None,
         });
         self.flights.last_mut().expect("one has just been added")
     }

@@ -160,6 +160,16 @@ impl<'a> PackedDeck<'a> {
         None
     }
 
+    /// How many of its cards have numbers higher than `dealt`.
+    pub fn count_after(&self, dealt: Option<u16>) -> usize {
+        let mut count = 0;
+        self.read_rest(|card| {
+            count += usize::from(Some(card.number) > dealt);
+            Some(())
+        });
+        count
+    }
+
     /// One of its cards, unless that is malformed.
     pub fn unpack(&self, card: &PackedCard) -> Option<Card> {
         let text = |bytes| str::from_utf8(bytes).ok().map(String::from);

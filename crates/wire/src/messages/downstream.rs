@@ -155,6 +155,8 @@ wire_enum! {
         PexResponse(peers: Vec<PeerAddress>) = 6,
         /// The response to [`Upstream::TimeRequest`](super::Upstream::TimeRequest).
         TimeProof(time: Box<SignedTime>, path: Box<NoncePath>) = 20,
+        /// An origin is testing its own hearing. Send this number back at once.
+        Ping(number: u16) = 10,
         /// The connection is about to close.
         Close(reason: CloseReason) = 7,
         ;

@@ -166,6 +166,7 @@ fn control() -> impl Strategy<Value = DownstreamBody<'static>> {
         )),
         contacts().prop_map(DownstreamBody::PexResponse),
         close_reason().prop_map(DownstreamBody::Close),
+        any::<u16>().prop_map(DownstreamBody::Ping),
         (signed_time(), nonce_path())
             .prop_map(|(time, path)| DownstreamBody::TimeProof(time.into(), path.into())),
     ]
@@ -186,6 +187,7 @@ fn up() -> impl Strategy<Value = Upstream> {
         address().prop_map(Upstream::PunchRequest),
         manifest().prop_map(|manifest| Upstream::StaleEpoch(Box::new(manifest))),
         close_reason().prop_map(Upstream::Close),
+        any::<u16>().prop_map(Upstream::Pong),
         any::<([u8; 16], u8)>()
             .prop_map(|(nonce, hops)| Upstream::TimeRequest(TimeNonce(nonce), hops)),
     ]
@@ -273,6 +275,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
     prop_oneof![
         deck(),
         any::<u16>().prop_map(|ms| TrackerMessage::BriefOffer(TimeDelta::millis(ms.into()))),
+        any::<u16>().prop_map(|ms| TrackerMessage::AwaitRoom(TimeDelta::millis(ms.into()))),
         introduction(),
         any::<(u64, u64)>().prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest {
             nonce,

@@ -49,6 +49,21 @@ wire_struct! {
         pub cues: u32,
         /// The sum of `cues` over all that `previous` leads back to.
         pub earlier_cues: u32,
+        /// The breaks that have come before it.
+        pub idle: HlsIdle,
+    }
+}
+
+wire_struct! {
+    /// How long a stream has had no video, for the playlists that must grow meanwhile.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct HlsIdle {
+        /// When the piece was cut, in seconds since 2020.
+        pub cut_s: u32,
+        /// How many empty segments those playlists have had before it.
+        pub fillers: u32,
+        /// How far dates have leapt before it, in seconds.
+        pub skipped_s: u32,
     }
 }
 

@@ -34,7 +34,16 @@ fn run(program: &str, arguments: &str) -> Command {
 
 /// This many seconds of H.264 and AAC, from its first program table on.
 pub fn clip(seconds: u32) -> Vec<u8> {
-    let output = ffmpeg(&format!("{PICTURE} {SOUND} -t {seconds} {ENCODING}")).output().unwrap();
+    encoded(&format!("-t {seconds}"))
+}
+
+/// The same with other pictures.
+pub fn other_clip(seconds: u32) -> Vec<u8> {
+    encoded(&format!("-t {seconds} -vf negate"))
+}
+
+fn encoded(options: &str) -> Vec<u8> {
+    let output = ffmpeg(&format!("{PICTURE} {SOUND} {options} {ENCODING}")).output().unwrap();
     let first_table = output.stdout.chunks(188).position(|packet| packet[1..3] == [0x40, 0]);
     output.stdout[first_table.unwrap() * 188..].to_vec()
 }

@@ -24,7 +24,7 @@ use std::time::{Duration, Instant};
 
 #[cfg(target_os = "linux")]
 pub use display::{Display, FRAMES_PER_S, NumberedClip};
-pub use encoder::{Encoder, assert_decodes, clip, ffmpeg, recent_ffmpeg};
+pub use encoder::{Encoder, assert_decodes, clip, ffmpeg, other_clip, recent_ffmpeg};
 pub use footage::{Footage, Screen, sound_in};
 pub use process::{Process, swarmcast};
 use tempfile::TempDir;

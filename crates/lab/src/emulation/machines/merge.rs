@@ -14,7 +14,7 @@ use crate::emulation::evaluator::{Evaluator, Tally};
 use crate::emulation::load::Load;
 use crate::emulation::origin_logs::{self, OriginLogError};
 use crate::emulation::record::{Incarnation, Record};
-use crate::network::World;
+use crate::network::{Placement, World};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::report::Report;
 use crate::scenario::{MachineFault, MachineFaultKind, MachineFaults, Scenario};
@@ -49,6 +49,9 @@ pub enum MergeError {
     /// The faults would hit the wrong viewers.
     #[error("the host faults are for {0} hosts, but the run had {1}")]
     OtherHosts(u32, u32),
+    /// The viewers that were dealt to it afterwards would be missing from the figures.
+    #[error("host {0} did not last the whole run, which with --deal only a server's host may do")]
+    DealtHostStopped(u32),
 }
 
 /// Reads the records at or under `paths`. `scenario` was parsed from `text`. With a folder for the
@@ -66,16 +69,21 @@ pub fn merge(
         return Err(MergeError::OtherHosts(faults.machines, machines));
     }
     let doubts = Mutex::new(Warnings::default());
+    let world = World::new(scenario);
+    let first_for_viewers = Placement::new(&world, machines).first_for_viewers();
     let amended_record = |machine| {
         let mut record = files.record_of(machine)?;
+        let has_lasted = record.incarnations.values().any(|it| it.is_finished);
+        if files.is_dealt && machine >= first_for_viewers && !has_lasted {
+            return Err(MergeError::DealtHostStopped(machine));
+        }
         account_for_stops(&mut record, machine, faults, scenario.end(), &mut doubts.lock());
         faults.of(machine).for_each(|fault| excuse(&mut record, fault));
         doubts.lock().examine(machine, &record);
         Ok::<_, MergeError>(record)
     };
-    let world = World::new(scenario);
     let mut evaluator =
-        Evaluator::new(&world, machines, amended_record(0)?, origin_logs::read(&world, paths)?);
+        Evaluator::new(&world, amended_record(0)?, origin_logs::read(&world, paths)?);
     let others = (1..machines).into_par_iter();
     let tallies = others
         .map(|machine| Ok::<_, MergeError>(evaluator.judge(machine, amended_record(machine)?)));
@@ -92,6 +100,7 @@ pub fn merge(
 /// Where a run's records are. Unpacked all at once, a large run's would not fit in memory.
 struct Files {
     machines: u32,
+    is_dealt: bool,
     orchestrators: BTreeMap<u32, PathBuf>,
 }
 
@@ -110,7 +119,7 @@ impl Files {
             }
         }
         let run = run.filter(|_| orchestrators.contains_key(&0)).ok_or(MergeError::NoOrigin)?;
-        Ok(Self { machines: run.machines, orchestrators })
+        Ok(Self { machines: run.machines, is_dealt: run.is_dealt, orchestrators })
     }
 
     /// Empty if the machine left none.

@@ -2,8 +2,10 @@
 //!
 //! Each machine draws the whole world and timeline from the seed, and plays its own hosts. They
 //! agree on the time in a `rendezvous`, pass packets through a `tunnel` each, and keep a
-//! `record_file`. Nothing else joins them, so any can fail. `merge` makes the report afterwards.
+//! `record_file`. Unless they `deal` viewers, nothing else joins them, so any can fail.
+//! `merge` makes the report afterwards.
 
+mod deal;
 mod machine_list;
 mod merge;
 mod packing;
@@ -47,6 +49,9 @@ pub struct Share {
     #[arg(default_missing_value = "1472")]
     #[arg(value_parser = clap::value_parser!(u16).range(1_472..=LONGEST_LOCAL as i64))]
     pub bundle: Option<u16>,
+    /// Give each newcomer to a machine that has time for it. Only servers' machines may then fail
+    #[arg(long, requires = "viewers_per_process")]
+    pub deal: bool,
 }
 
 impl Share {

@@ -10,9 +10,10 @@ use super::{RecordFile, RecordHeader, Share};
 use crate::emulation::RunError;
 use crate::emulation::envelope::Directory;
 use crate::emulation::lab_clock::LabClock;
+use crate::emulation::load::Load;
 use crate::emulation::machine_use::MachineUse;
 use crate::emulation::record::{Incarnation, Record};
-use crate::network::Placement;
+use crate::network::{HostId, Placement, World};
 use crate::observation::Stamped;
 
 /// A loss of power takes no more of the record than this.
@@ -36,27 +37,34 @@ pub struct Part {
     tunnel: InterHostTunnel,
     file: RecordFile,
     next_sync: Instant,
+    last_use: MachineUse,
 }
 
 impl Part {
     /// Returns shortly before the run begins.
     pub fn join(
         share: &Share,
-        placement: Placement,
+        world: &World,
         scenario: u64,
         directory: Directory,
         is_interrupted: impl Fn() -> bool,
     ) -> Result<Self, RunError> {
         let (machine, machines) = (share.host, share.hosts.count());
-        let header = RecordHeader { scenario, start: share.start, machines, machine };
+        let header =
+            RecordHeader { scenario, start: share.start, machines, machine, is_dealt: share.deal };
+        let placement = Placement::new(world, machines);
         let address = share.hosts.local_address(machine).expect("the share was checked");
         let mut outer = Udp::bind(address).map_err(|error| RunError::Listen(address, error))?;
         let name = format!("host-{machine}");
         let file = RecordFile::open(&share.record, &name, header).map_err(RunError::Record)?;
+        let has_viewers = machine >= placement.first_for_viewers();
+        if share.deal && has_viewers && !file.whole().incarnations.is_empty() {
+            return Err(RunError::Deal("a host that plays viewers cannot come back"));
+        }
         let clock_sync =
             meet(&mut outer, share, &header, is_interrupted).map_err(RunError::Setup)?;
         let clock = LabClock::starting_at(clock_sync.zero);
-        let tunnel = InterHostTunnel::open(outer, share, placement, &header, clock, directory)
+        let tunnel = InterHostTunnel::open(outer, share, world, &header, clock, directory)
             .map_err(RunError::Setup)?;
         Ok(Self {
             zero: clock_sync.zero,
@@ -65,12 +73,21 @@ impl Part {
             tunnel,
             file,
             next_sync: Instant::LONG_AGO,
+            last_use: MachineUse::now(),
         })
     }
 
     /// What earlier orchestrators of this run left on this machine, and what this one has synced.
     pub fn recorded(&self) -> &Record {
         self.file.whole()
+    }
+
+    /// Whether this machine plays `host`. `None` until that has been dealt.
+    pub fn plays(&self, host: HostId) -> Option<bool> {
+        let ClusterConfig { header, placement, .. } = &self.cluster;
+        let is_for_servers = header.machine < placement.first_for_viewers();
+        let machine = self.tunnel.machine_of(host);
+        machine.map(|it| it == header.machine).or(is_for_servers.then_some(false))
     }
 
     pub fn is_sync_due(&self, now: Instant) -> bool {
@@ -92,7 +109,11 @@ impl Part {
             (self.cluster.header.machine, incarnation.began_us),
             Incarnation { clock_error_us, envelopes_sent, envelopes_received, ..incarnation },
         );
-        part.machine_use.push(Stamped::new(now, MachineUse::now()));
+        let earlier = std::mem::replace(&mut self.last_use, MachineUse::now());
+        // Late packets show what the mean does not: stalls, and one thread that is too slow.
+        let late = Load::judge(part.all_lags()).late_packet_share;
+        self.tunnel.note_busy((self.last_use.busy_since(&earlier) + late) as f32);
+        part.machine_use.push(Stamped::new(now, self.last_use));
         self.file.append(part).map_err(RunError::Record)
     }
 

@@ -23,6 +23,8 @@ pub struct RecordHeader {
     pub start: u64,
     pub machines: u32,
     pub machine: u32,
+    /// Whether viewers went to the machines that had time for them.
+    pub is_dealt: bool,
 }
 
 impl RecordHeader {
@@ -34,7 +36,7 @@ impl RecordHeader {
 
     /// The same on every machine of one run, and on no other.
     pub fn tag(&self) -> u64 {
-        let run = [self.start, self.machines.into()].map(u64::to_be_bytes);
+        let run = [self.start, self.machines.into(), self.is_dealt.into()].map(u64::to_be_bytes);
         xxh3_64_with_seed(run.as_flattened(), self.scenario)
     }
 }
@@ -137,7 +139,8 @@ mod tests {
     use super::*;
     use crate::observation::{OriginObservation, Stamped};
 
-    const HEADER: RecordHeader = RecordHeader { scenario: 1, start: 2, machines: 3, machine: 0 };
+    const HEADER: RecordHeader =
+        RecordHeader { scenario: 1, start: 2, machines: 3, machine: 0, is_dealt: false };
 
     fn part(at_us: i64) -> Record {
         let origin = vec![Stamped { at_us, seen: OriginObservation::Crashed }];

@@ -8,6 +8,7 @@ use swarmcast_node::{Socket, Udp, clock};
 use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::deal::Round;
 use super::{MachineList, RecordHeader, Share};
 
 /// The asking stops this long before the run, to leave time for starting the servers.
@@ -22,9 +23,25 @@ const OTHERS_ASKED: u32 = 8;
 /// What machines say to each other, after the run's tag.
 #[derive(Serialize, Deserialize)]
 pub enum ControlMessage {
-    Ask { from: u32, asked_us: i64 },
-    Tell { asked_us: i64, run_time_us: i64 },
+    Ask {
+        from: u32,
+        asked_us: i64,
+    },
+    Tell {
+        asked_us: i64,
+        run_time_us: i64,
+    },
     Parcels,
+    /// To the dealer: how busy a machine is, and the first round that it lacks.
+    Report {
+        from: u32,
+        busy: f32,
+        lacks: usize,
+    },
+    Round {
+        number: usize,
+        round: Round,
+    },
 }
 
 impl ControlMessage {

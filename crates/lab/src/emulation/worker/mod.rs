@@ -3,7 +3,9 @@
 //!
 //! It stops by itself when the run ends or the orchestrator goes, however that happens.
 
+mod browser;
 mod fetcher;
+mod gateway;
 mod ip;
 mod port;
 mod program;
@@ -20,6 +22,7 @@ use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::Duration;
 
+use browser::BrowserProgram;
 use program::{Notifications, Program, WorkerContext};
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
@@ -154,7 +157,8 @@ impl<'w> Worker<'w> {
 
     /// A server's process ends with it, since the next one needs a network that remembers nothing.
     fn ends_server(&self, WorkerCommand { host, operation }: WorkerCommand) -> bool {
-        matches!(operation, Operation::Crash) && self.context.world.group_of(HostId(host)).is_none()
+        matches!(operation, Operation::Crash)
+            && !self.context.setup.directory.packs.is_viewer(HostId(host))
     }
 
     /// Does what is due, and says when there may be more.
@@ -258,6 +262,9 @@ impl<'w> Worker<'w> {
             HostKind::Origin | HostKind::Tracker | HostKind::Edge => {
                 let server = ServerProgram::start(context, socket, start_state);
                 Box::new(server.map_err(|error| format!("{error:#}"))?)
+            }
+            HostKind::Viewer { .. } if context.world.is_tab(host) => {
+                Box::new(BrowserProgram::start(context, socket).map_err(|it| format!("{it:#}"))?)
             }
             HostKind::Viewer { group } => {
                 Box::new(ViewerProgram::start(context, socket, group, start_state)?)

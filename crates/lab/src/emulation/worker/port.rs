@@ -17,7 +17,7 @@ pub struct Port {
 impl Port {
     /// For the process that has `host`.
     pub fn open(route: Route, host: HostId) -> io::Result<Self> {
-        Ok(Self { bundles: Bundles::local(Udp::bind(route.next_hop(host))?), route })
+        Ok(Self { bundles: Bundles::local(Udp::bind(route.local_address(host))?), route })
     }
 
     /// How long the socket can go unread, while packets come at this `rate`.

@@ -57,7 +57,8 @@ pub struct EmulatedSocket<'w> {
     /// Tells a viewer's driver when each packet came, as its kernel would.
     pub arrivals: ArrivalClock,
     counts_waits: bool,
-    is_server: bool,
+    /// It is a server or a browser, behind a gateway.
+    has_kernel: bool,
     /// Packets that others may yet overtake.
     flying: BinaryHeap<Reverse<Envelope>>,
     /// Packets that have a place on the downlink, and the times at which they come off it.
@@ -93,7 +94,7 @@ impl<'w> EmulatedSocket<'w> {
             port,
             arrivals: ArrivalClock::default(),
             counts_waits,
-            is_server: world.group_of(host).is_none(),
+            has_kernel: world.group_of(host).is_none() || world.is_tab(host),
             flying: BinaryHeap::new(),
             landing: VecDeque::new(),
             segments: VecDeque::new(),
@@ -139,12 +140,12 @@ impl<'w> EmulatedSocket<'w> {
         let now = self.clock.now();
         self.download(now);
         // An app wakes no more often than this, however idle its machine.
-        let allowed = if self.is_server { TimeDelta::ZERO } else { COALESCING_INTERVAL };
+        let allowed = if self.has_kernel { TimeDelta::ZERO } else { COALESCING_INTERVAL };
         let landed = self.landing.iter().take_while(|(lands, _)| *lands <= now).count();
         for (lands, envelope) in self.landing.drain(..landed) {
-            // A server's kernel knows which ports are open, and only viewers begin connections.
+            // A kernel knows which ports are open, and only viewers begin connections.
             let gets_in = match envelope.protocol {
-                Protocol::Udp if !self.is_server => {
+                Protocol::Udp if !self.has_kernel => {
                     self.link.lets_in(lands, envelope.from, envelope.port, Protocol::Udp)
                 }
                 _ => !self.link.is_cut(),
@@ -259,7 +260,7 @@ mod tests {
         let port = reservation.local_addr().unwrap().port();
         let clock = LabClock::starting_at(clock::now());
         let start_state = StartState { predecessors: 0, throttle: 1.0 };
-        let packs = Packs::new(&world, Placement::new(&world, 1), 1.try_into().unwrap());
+        let packs = Packs::new(&world, Placement::new(&world, 1), 1.try_into().unwrap(), false);
         let route = || Route { directory: Directory { port, packs }, cluster: None };
         let ports = [0, 1].map(|host| RefCell::new(Port::open(route(), HostId(host)).unwrap()));
         let [mut origin, mut viewer] = [0, 1].map(|host| {

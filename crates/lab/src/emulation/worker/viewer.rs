@@ -1,6 +1,6 @@
 //! A viewer, and a player that records all that it is given.
 
-use swarmcast_node::{Driver, Wakeups, clock, fresh_seed};
+use swarmcast_node::{Driver, Wakeups, WebRtc, clock, fresh_seed};
 use swarmcast_proto::edge::Fetch;
 use swarmcast_proto::{Event, Instant, ViewerConfig};
 
@@ -16,7 +16,7 @@ use crate::scenario::Behaviour;
 
 pub struct ViewerProgram<'w> {
     context: &'w WorkerContext<'w>,
-    driver: Driver<Actor, EmulatedSocket<'w>>,
+    driver: Driver<Actor, WebRtc<EmulatedSocket<'w>>>,
     /// Most viewers never need one.
     fetcher: Option<Box<Fetcher>>,
     behaviour: Behaviour,
@@ -35,14 +35,16 @@ impl<'w> ViewerProgram<'w> {
         let (behaviour, host) = (context.world.scenario.groups[group].behaviour, socket.host().0);
         let node = context.configs.node(socket.host(), fresh_seed()?);
         let wakeups = Wakeups::Coalesced(socket.arrivals.clone());
-        let mut driver = Driver::new(ask_to_watch(context, &socket, behaviour)?, node, socket);
+        let actor = ask_to_watch(context, &socket, behaviour)?;
+        let socket = WebRtc::new(socket, node.max_connections, None)?;
+        let mut driver = Driver::new(actor, node, socket);
         driver.set_wakeups(wakeups);
         let unheard = vec![Contact::Server, Contact::Viewer, Contact::Video];
         Ok(Self { context, driver, fetcher: None, behaviour, host, predecessors, unheard })
     }
 
     fn fetch(&mut self, fetch: &Fetch) {
-        let (world, socket) = (self.context.world, self.driver.socket_mut());
+        let (world, socket) = (self.context.world, self.driver.socket_mut().beneath());
         let server = world.server_for(fetch);
         socket.reading.traffic.edge_requests += u64::from(Some(server) == world.edge());
         let (address, now) = (world.public_address(socket.host()), socket.clock.now());
@@ -53,11 +55,12 @@ impl<'w> ViewerProgram<'w> {
     /// Hands over the fetches that have ended, and says when there is more to do.
     fn poll_fetcher(&mut self) -> Instant {
         let Some(fetcher) = &mut self.fetcher else {
-            self.driver.socket_mut().segments.clear();
+            self.driver.socket_mut().beneath().segments.clear();
             return Instant::NEVER;
         };
         let mut ended = Vec::new();
-        let due = fetcher.poll(self.driver.socket_mut(), |id, response| ended.push((id, response)));
+        let due = fetcher
+            .poll(self.driver.socket_mut().beneath(), |id, response| ended.push((id, response)));
         let due = if ended.is_empty() { due } else { Instant::LONG_AGO };
         ended
             .into_iter()
@@ -69,8 +72,8 @@ impl<'w> ViewerProgram<'w> {
         let mut unheard = std::mem::take(&mut self.unheard);
         unheard.retain(|&contact| {
             let is_heard = match contact {
-                Contact::Server => self.driver.socket_mut().has_heard_server,
-                Contact::Viewer => self.driver.socket_mut().has_heard_viewer,
+                Contact::Server => self.driver.socket_mut().beneath().has_heard_server,
+                Contact::Viewer => self.driver.socket_mut().beneath().has_heard_viewer,
                 Contact::Video => self.driver.role().stats().counters.received > 0,
             };
             if is_heard {
@@ -131,20 +134,25 @@ impl<'w> Program<'w> for ViewerProgram<'w> {
         let fetcher_due = self.poll_fetcher();
         // What it sends at the next poll leaves from this socket, which keeps each identity to one.
         let socket = self.driver.role().socket();
-        self.driver.socket_mut().link.use_socket(socket);
+        self.driver.socket_mut().beneath().link.use_socket(socket);
         if self.driver.role().wants_new_identity() {
             self.say_goodbye();
-            self.driver.socket_mut().link.reopen(self.context.world);
-            let actor = ask_to_watch(self.context, self.driver.socket_mut(), self.behaviour)?;
+            self.driver.socket_mut().beneath().link.reopen(self.context.world);
+            let actor =
+                ask_to_watch(self.context, self.driver.socket_mut().beneath(), self.behaviour)?;
             self.driver.restart(actor, self.context.configs.node(HostId(host), fresh_seed()?));
             self.fetcher = None;
         }
         let timer = lab_clock.translate(self.driver.next_timer());
-        Ok(timer.min(fetcher_due).min(self.driver.socket_mut().next_due()))
+        if self.driver.socket_mut().has_channels() {
+            // Their timers are not the driver's.
+            return Ok(Instant::LONG_AGO);
+        }
+        Ok(timer.min(fetcher_due).min(self.driver.socket_mut().beneath().next_due()))
     }
 
     fn socket(&mut self) -> &mut EmulatedSocket<'w> {
-        self.driver.socket_mut()
+        self.driver.socket_mut().beneath()
     }
 
     fn sample(&mut self, notifications: &mut Notifications) {

@@ -99,10 +99,9 @@ impl Gathering {
 
     /// A server has answered. Each connection has a socket of its own, and so needs an answer of its own.
     pub fn on_answer(&mut self, now: Instant) {
-        if self.finder.take().is_some() {
+        let of_connection = || self.connections.iter_mut().find_map(|it| it.question.take());
+        if self.finder.take().or_else(of_connection).is_some() {
             self.search.on_answer(now);
-        } else {
-            self.connections.iter_mut().find_map(|it| it.question.take());
         }
         self.due = now;
     }
@@ -128,7 +127,7 @@ impl Gathering {
                 let begins = self.describing_until.max(now);
                 self.describing_until = begins + DESCRIBING_TIME;
                 connection.made = Some(self.describing_until);
-                connection.question = (known == Mapping::Changed).then(|| Question::new(begins));
+                connection.question = self.search.asks_each(now).then(|| Question::new(begins));
             }
             let (ready, mapping) = match (connection.made, &mut connection.question) {
                 (None, _) => (self.search.waits_until(), Mapping::Unknown),

@@ -132,11 +132,15 @@ impl PathObserver {
         }
     }
 
-    pub fn on_open(&mut self, path: SocketAddr) {
-        self.events.extend(self.nat.filter(|_| crosses_nat(path)).map(|nat| match nat {
-            Nat::Symmetric => PathEvent::DifferentMapping,
-            _ => PathEvent::SameMapping,
-        }));
+    /// Returns whether the peer sees the port that servers do, if this `path` shows that.
+    pub fn on_open(&mut self, path: SocketAddr) -> Option<bool> {
+        let is_same = self.nat.filter(|_| crosses_nat(path))? != Nat::Symmetric;
+        self.events.push(if is_same {
+            PathEvent::SameMapping
+        } else {
+            PathEvent::DifferentMapping
+        });
+        Some(is_same)
     }
 
     pub fn on_closed(&mut self, now: Instant, ice: &Ice) {

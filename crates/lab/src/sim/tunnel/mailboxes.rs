@@ -5,7 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use swarmcast_proto::webrtc::{Mailbox, Post, Reply, put_part, with_distance};
+use swarmcast_proto::webrtc::{Mailbox, Post, Reply, with_distance};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::requests::ReplyHead;
@@ -62,8 +62,7 @@ impl Mailboxes {
             replaced = tab.reader.replace(socket);
         });
         if let Some(socket) = replaced {
-            let nothing = Reply { datagrams: Vec::new(), keep: Some(Mailbox::LINGER) };
-            self.reply(now, socket, &nothing, https);
+            self.reply(now, socket, &Reply::OVERTAKEN, https);
         }
         self.inbox.extend(datagrams.into_iter().map(|it| (name, it)));
     }
@@ -142,7 +141,7 @@ impl Mailboxes {
             ReplyHead { closes: reply.keep.is_none(), seen_as: stand_in::of_socket(socket.peer) }
                 .write();
         let extra = RESPONSE_HEADER_BYTES - body.len();
-        reply.datagrams.iter().for_each(|it| put_part(&mut body, it));
+        body.extend(&reply.body);
         https.send(now, socket, &body, extra);
         let ends = now + reply.keep.unwrap_or(CLOSING_TIME);
         self.idle.insert(socket, ends);

@@ -669,7 +669,10 @@ impl Tunnel {
             self.signalling.on_open(now, peer);
             self.opened.extend(self.in_tab.then_some((peer, channel.carrier)));
             if !self.origins.contains(&peer) {
-                self.observer.on_open(source);
+                let is_same_port = self.observer.on_open(source);
+                if let Some((page, is_same)) = self.page.as_mut().zip(is_same_port) {
+                    page.gathering.search.on_seen_by_peer(is_same);
+                }
             }
         }
     }

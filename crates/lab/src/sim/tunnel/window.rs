@@ -1,7 +1,7 @@
 //! A browser's SCTP sender: a Reno window over messages that are never sent twice.
 //!
 //! It is told what became of each packet as it is sent, and works out when an acknowledgement
-//! would have said so. `docs/contributor/browsers.md` sets it beside Chromium's.
+//! would have said so. Journal 6400 sets it beside Chromium's.
 
 use std::collections::VecDeque;
 

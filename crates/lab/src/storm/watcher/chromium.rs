@@ -8,8 +8,8 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 use swarmcast_node::clock;
 
-use super::devtools::Page;
 use super::stills::Stills;
+use crate::devtools::Page;
 use crate::storm::clip;
 use crate::storm::record::WatcherRecord;
 use crate::storm::schedule::sleep_until;

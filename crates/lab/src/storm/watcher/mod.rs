@@ -1,7 +1,6 @@
 //! A watcher's part: one whole viewer, which is playing before the crowd comes.
 
 mod chromium;
-mod devtools;
 pub mod events;
 mod native;
 mod stills;

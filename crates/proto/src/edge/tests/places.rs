@@ -341,6 +341,28 @@ fn when_the_stream_outgrows_the_leases_the_newest_go_and_the_rest_are_whole() {
 }
 
 #[test]
+fn a_revoked_place_leaves_its_room_on_the_edge_once_its_holder_has_moved_to_the_origins_port() {
+    let mut rig = Rig::full(Some(BUDGET));
+    (rig.rates[0], rig.own_room) = (BITRATE.scaled(2.0), Rate::kbps(100_000));
+    rig.server.tick(rig.now, rig.own_room, rig.own_room);
+    let on_edge = |rig: &Rig| rig.server.stats(Server::Edge).leases[Purpose::NoPath as usize];
+    let price = Price { rate: rig.rates[0], excess: 0.0, least: rig.rates[0] };
+    rig.server.push(rig.objects.push(&generation(EPOCH, rig.seq, 100), price));
+    rig.now += TimeDelta::secs(1);
+    rig.server.tick(rig.now, rig.own_room, rig.own_room);
+    // Browsers get no notices, so the newest asks as if its place stood.
+    let request = rig.request(8, Some(Purpose::NoPath));
+    let reply = rig.server.on_request(rig.now, (address_of(8), 8), 0, request);
+    let EdgeDecision::Granted(grant) = reply.decision else { panic!("the cap has room") };
+    assert!(grant.server == Server::Origin && grant.terms.duration < TimeDelta::secs(3));
+    // That answer may be lost, and then it is still fetching from the edge.
+    assert!(rig.send(8, 0, request));
+    assert_eq!(on_edge(&rig), 9);
+    assert!(rig.ask(8, 0));
+    assert_eq!(on_edge(&rig), 8);
+}
+
+#[test]
 fn an_edge_is_a_source_only_while_its_viewers_say_that_it_works() {
     let mut rig = Rig::full(Some(BUDGET));
     assert_eq!(rig.server.copies_at_edge(rig.now, Rate::ZERO), 0.0);

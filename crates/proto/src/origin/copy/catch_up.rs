@@ -23,6 +23,12 @@ impl CatchUp {
     pub fn new(copier: Copier, partner: SocketAddr) -> Self {
         Self { copier, partner, share: Rate::ZERO, next_tick: Instant::LONG_AGO }
     }
+
+    /// It has no feed and writes no log, so whatever comes live is backfilled.
+    fn take_live(&mut self, now: Instant) {
+        self.copier.seek_live(now, |_| None);
+        self.copier.offer_live(|_| false);
+    }
 }
 
 impl Role for CatchUp {
@@ -41,7 +47,7 @@ impl Role for CatchUp {
     fn on_unconnected(&mut self, now: Instant, _: SocketAddr, payload: &[u8], _: &mut impl Net) {
         if let Some(TrackerMessage::Copy(packet)) = TrackerMessage::parse(payload) {
             self.copier.on_packet(now, packet);
-            self.copier.offer_live(|_| false);
+            self.take_live(now);
         }
     }
 
@@ -52,8 +58,9 @@ impl Role for CatchUp {
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.copier.set_share(now, self.copier.demand(now, Rate::ZERO, Rate::ZERO), self.share);
+            self.copier.set_share(now, self.copier.demand(now, &[]), self.share);
         }
+        self.take_live(now);
         self.copier.on_timer(now, self.partner, net);
     }
 

@@ -15,7 +15,7 @@ use crate::Instant;
 pub(super) const CHUNK_BYTES: usize = 1_150;
 /// No chunk is sent this far ahead of the oldest that is unconfirmed, which bounds the receiver's memory.
 const WINDOW: u64 = 4_096;
-/// Two receipts with so many ranges fit in a datagram.
+/// Every lane's receipt, with so many ranges, fits in one datagram.
 const MOST_RANGES: usize = 40;
 
 #[derive(Clone, Serialize, Deserialize)]

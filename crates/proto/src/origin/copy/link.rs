@@ -1,7 +1,7 @@
-//! The connection between the two origins: sealed, paced, and with two lanes of messages.
+//! The connection between the two origins: sealed, paced, and with three lanes of messages.
 //!
 //! Each end has a random name, and each packet names both ends. Only a packet that has our name in it is
-//! believed, so none from an earlier run is. When either name changes, both lanes begin afresh.
+//! believed, so none from an earlier run is. When either name changes, all lanes begin afresh.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -32,14 +32,16 @@ const BURST: TimeDelta = TimeDelta::millis(4);
 const MOST_CALLERS: usize = 8;
 const PACKET_BYTES: u64 = 1_280;
 
-/// The first always goes ahead of the second.
+/// Each always goes ahead of the next.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Lane {
+    /// What one end asks of the other. Behind a batch, it would hold up the copy in the other direction.
+    Requests,
     Live,
     Backfill,
 }
 
-const LANES: [Lane; 2] = [Lane::Live, Lane::Backfill];
+const LANES: [Lane; 3] = [Lane::Requests, Lane::Live, Lane::Backfill];
 
 #[derive(Serialize, Deserialize)]
 struct Packet {
@@ -54,7 +56,7 @@ struct Packet {
 enum Body {
     Chunk(Lane, Chunk),
     Receipts {
-        receipts: [Receipt; 2],
+        receipts: [Receipt; LANES.len()],
         echo: Option<Echo>,
         wants_reply: bool,
     },
@@ -74,8 +76,8 @@ struct Echo {
 /// What the two ends have between them for as long as neither's name changes.
 struct Session {
     theirs: u64,
-    senders: [LaneSender; 2],
-    receivers: [LaneReceiver; 2],
+    senders: [LaneSender; LANES.len()],
+    receivers: [LaneReceiver; LANES.len()],
     /// The highest counter and its packet's stamp. A replayed packet is no sign of life.
     newest: (u64, i64),
     heard: Instant,
@@ -162,7 +164,7 @@ impl Link {
         }
         let is_known = self.session.as_ref().is_some_and(|it| it.theirs == sender);
         if !is_known && self.retired.contains(&sender) {
-            // It is a late packet, unless that is what retired this name. Neither lane can be taken up again.
+            // It is a late packet, unless that is what retired this name. No lane can be taken up again.
             if self.is_up(now) {
                 return None;
             }
@@ -208,7 +210,7 @@ impl Link {
         (!is_known).then_some(Renewed)
     }
 
-    /// The next whole message of a lane. Drain both after each packet.
+    /// The next whole message of a lane. Drain each after every packet.
     pub fn poll_message(&mut self, lane: Lane) -> Option<Vec<u8>> {
         self.session.as_mut()?.receivers[lane as usize].poll()
     }

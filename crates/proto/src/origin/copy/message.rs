@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::disk::{Item, Rest, SavedInput};
-use super::holdings::{Holdings, Horizon};
-use crate::Generation;
+use super::holdings::{Holdings, Horizon, Label};
+use crate::{Generation, Manifest};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
@@ -21,6 +21,17 @@ pub(super) enum Message {
     Done(Rest),
     /// A batch that left nothing is durable.
     Stored,
+    /// Stands for a generation whose bytes should be in the receiver's own feed.
+    Manifest(#[serde(with = "crate::as_wire")] Manifest),
+    /// The sender's feed has lately had every generation of this rendition.
+    SameFeed {
+        rendition: u8,
+    },
+    /// It has not had this one, of which only the manifest came.
+    Lack {
+        label: Label,
+        rendition: u8,
+    },
 }
 
 impl Message {

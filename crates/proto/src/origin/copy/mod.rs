@@ -1,10 +1,13 @@
 //! The copy between the two origins, by which each folder comes to hold all that either has.
 //!
-//! Each generation that we sign is sent *live*, once it is durable. Whatever else the other folder
+//! Each generation that we sign is sent *live*, once it is durable: only its manifest, if the other's
+//! feed has the same bytes. Whatever else the other folder
 //! lacks is *backfilled*: generations that it missed, and the saved input. The two origins are alike
 //! in this, whichever of them leads, and neither ever waits for the other or deletes anything.
-//! Journals 4550 and 4551 give the reasons.
+//! Journals 4550, 4551 and 6302 give the reasons.
 
+mod abridger;
+mod arrivals;
 mod catch_up;
 mod disk;
 mod fetcher;
@@ -22,6 +25,8 @@ mod tests;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use self::abridger::Abridger;
+use self::arrivals::Arrivals;
 pub use self::catch_up::CatchUp;
 pub use self::disk::{DiskOutcome, DiskTask, Item, Rest, SavedInput};
 use self::fetcher::Fetcher;
@@ -32,7 +37,7 @@ use self::message::Message;
 use self::supplier::Supplier;
 use super::exchange::CopyDemand;
 use crate::wire::CopyPacket;
-use crate::{Generation, Instant, Net, Rate, SigningKey, StreamKey, TimeDelta};
+use crate::{Generation, Instant, Manifest, Net, Rate, SigningKey, StreamKey, TimeDelta};
 
 /// A generation that has not crossed in this long is of no use for a takeover, and is left to backfill.
 const LIVE_TIME: TimeDelta = TimeDelta::secs(4);
@@ -40,6 +45,8 @@ const LIVE_TIME: TimeDelta = TimeDelta::secs(4);
 const LIVE_LAG: TimeDelta = TimeDelta::millis(400);
 /// What the live copy costs for each byte of video: headers, and a tenth sent twice.
 const LIVE_COST: f64 = 1.2;
+/// The same, where only manifests are sent.
+const ABRIDGED_COST: f64 = 0.05;
 /// The live copy asks for enough to send what is waiting within this long, up to this share more.
 const CATCH_UP_TIME: TimeDelta = TimeDelta::secs(1);
 const MOST_CATCH_UP: f64 = 0.5;
@@ -83,7 +90,8 @@ pub struct Copier {
     /// Those of ours that are unconfirmed, each with the end of its message and when it was queued.
     unconfirmed: VecDeque<(Label, u64, Instant)>,
     /// Those that have come live, for the signer.
-    arrived: VecDeque<Generation>,
+    arrivals: Arrivals,
+    abridger: Abridger,
     /// The generations that this run has given to the log, and to backfill. None may go to both.
     logged: Holdings,
     backfilled: Holdings,
@@ -106,7 +114,8 @@ impl Copier {
             live_until: VecDeque::new(),
             logging: VecDeque::new(),
             unconfirmed: VecDeque::new(),
-            arrived: VecDeque::new(),
+            arrivals: Arrivals::default(),
+            abridger: Abridger::default(),
             logged: Holdings::default(),
             backfilled: Holdings::default(),
             started: now,
@@ -127,26 +136,32 @@ impl Copier {
     /// The disk has done a task.
     pub fn on_outcome(&mut self, now: Instant, outcome: DiskOutcome) {
         self.now = now;
-        let messages = match outcome {
+        match outcome {
             DiskOutcome::Stored(mut folder) => {
                 folder.held.merge(&self.logged);
-                let is_link = self.link.sender(Lane::Backfill).is_some();
-                Vec::from_iter(self.fetcher.on_stored(now, folder, is_link).map(|it| it.encode()))
+                let is_link = self.link.sender(Lane::Requests).is_some();
+                let request = self.fetcher.on_stored(now, folder, is_link);
+                self.request(request);
             }
             DiskOutcome::Read(items, mut rest) => {
                 // The other folder is not level while the live lane still owes it anything old.
                 let is_owed = self.unconfirmed.front().is_some_and(|it| now - it.2 > LIVE_LAG);
                 rest = if is_owed && rest == Rest::Nothing { Rest::Input } else { rest };
-                if !self.supplier.on_read(rest) {
-                    return;
+                if self.supplier.on_read(rest)
+                    && let Some(lane) = self.link.sender(Lane::Backfill)
+                {
+                    // The disk may have found what was signed after it was given its task.
+                    let items = items.into_iter().filter(|it| !self.live.contains(&it.label()));
+                    let batch = items.map(Message::of_item).chain([Message::Done(rest).encode()]);
+                    batch.for_each(|message| _ = lane.push(&message));
                 }
-                // The disk may have found what was signed after it was given its task.
-                let items = items.into_iter().filter(|it| !self.live.contains(&it.label()));
-                items.map(Message::of_item).chain([Message::Done(rest).encode()]).collect()
             }
-        };
-        if let Some(lane) = self.link.sender(Lane::Backfill) {
-            messages.iter().for_each(|message| _ = lane.push(message));
+        }
+    }
+
+    fn request(&mut self, messages: impl IntoIterator<Item = Message>) {
+        if let Some(lane) = self.link.sender(Lane::Requests) {
+            messages.into_iter().for_each(|it| _ = lane.push(&it.encode()));
         }
     }
 
@@ -175,7 +190,16 @@ impl Copier {
 
     /// Whether they are not [level](Self::is_level_since), and are on their way to it.
     pub fn is_levelling_since(&self, now: Instant, moment: Instant) -> bool {
-        !self.is_level_since(moment) && self.link.is_up(now) && now - self.progressed < STANDSTILL
+        !self.is_level_since(moment) && self.is_moving(now)
+    }
+
+    /// Whether the other folder lacks some of what ours held at `moment`, and is on its way to having it.
+    pub fn is_supplying_since(&self, now: Instant, moment: Instant) -> bool {
+        self.supplier.whole_as_of < moment && self.is_moving(now)
+    }
+
+    fn is_moving(&self, now: Instant) -> bool {
+        self.link.is_up(now) && now - self.progressed < STANDSTILL
     }
 
     /// `generation` is on its way to our log.
@@ -198,7 +222,7 @@ impl Copier {
                 && self.live.contains(&label)
                 && let Some(lane) = self.link.sender(Lane::Live)
             {
-                let end = lane.push(&Message::of_generation(&generation));
+                let end = lane.push(&self.abridger.message_for(self.now, generation));
                 self.unconfirmed.push_back((label, end, self.now));
             }
         }
@@ -214,16 +238,32 @@ impl Copier {
         if self.link.on_packet(now, packet).is_some() {
             self.fetcher.on_renewed();
             self.supplier.on_renewed();
-            (self.live, self.live_until, self.unconfirmed) = Default::default();
+            self.arrivals.on_renewed();
+            (self.live, self.live_until, self.unconfirmed, self.abridger) = Default::default();
+        }
+        while let Some(bytes) = self.link.poll_message(Lane::Requests) {
+            match Message::decode(&bytes) {
+                Some(Message::Ask { changes, horizon }) => {
+                    self.progressed = now;
+                    self.supplier.on_ask(now, changes, horizon)
+                }
+                Some(Message::Stored) => self.supplier.on_stored_there(),
+                Some(Message::SameFeed { rendition }) => self.abridger.on_same_feed(rendition),
+                Some(Message::Lack { label, rendition }) => self.send_whole(&label, rendition),
+                _ => {}
+            }
         }
         while let Some(bytes) = self.link.poll_message(Lane::Live) {
-            if let Some(Message::Generation(record)) = Message::decode(&bytes)
-                && let Some(generation) = Generation::from_record(&record, &self.stream)
-            {
-                let label = Label::of(generation.manifest());
-                let is_new = !self.logged.contains(&label) && !self.backfilled.contains(&label);
-                self.note_live(label);
-                self.arrived.extend(is_new.then_some(generation));
+            match Message::decode(&bytes) {
+                Some(Message::Generation(record)) => {
+                    if let Some(generation) = Generation::from_record(&record, &self.stream) {
+                        self.on_live(generation.manifest().clone(), Some(generation));
+                    }
+                }
+                Some(Message::Manifest(manifest)) if manifest.is_signed_by(&self.stream) => {
+                    self.on_live(manifest, None)
+                }
+                _ => {}
             }
         }
         while let Some(bytes) = self.link.poll_message(Lane::Backfill) {
@@ -233,22 +273,47 @@ impl Copier {
                     .into_iter()
                     .for_each(|generation| self.backfill(generation)),
                 Some(Message::Input(input)) => self.fetcher.take(now, Item::Input(input)),
-                Some(Message::Ask { changes, horizon }) => {
-                    self.supplier.on_ask(now, changes, horizon)
-                }
                 Some(Message::Done(rest)) => self.fetcher.on_done(rest),
-                Some(Message::Stored) => self.supplier.on_stored_there(),
-                None => {}
+                _ => {}
             }
         }
+    }
+
+    fn on_live(&mut self, manifest: Manifest, generation: Option<Generation>) {
+        self.note_live(Label::of(&manifest));
+        self.arrivals.push(self.now, manifest, generation);
+    }
+
+    /// Sends the bytes that were left out of a `rendition`, from the generation with this `label` on.
+    fn send_whole(&mut self, label: &Label, rendition: u8) {
+        let Some(lane) = self.link.sender(Lane::Live) else { return };
+        for (generation, queued) in self.abridger.on_lack(label, rendition) {
+            let end = lane.push(&Message::of_generation(&generation));
+            self.unconfirmed.push_back((Label::of(generation.manifest()), end, queued));
+        }
+    }
+
+    /// Looks in our `own` feed for the generations that have come live. Call it before [`Self::offer_live`].
+    pub(super) fn seek_live(
+        &mut self,
+        now: Instant,
+        own: impl Fn(&Manifest) -> Option<Generation>,
+    ) {
+        self.now = now;
+        let news = self.arrivals.seek(now, own);
+        self.request(news);
     }
 
     /// Offers `follow` each generation that has come live: whole, verified, and in the order in which
     /// the other origin logged them, though some may be missing. Those that it refuses are backfilled.
     pub(super) fn offer_live(&mut self, mut follow: impl FnMut(Generation) -> bool) {
-        while let Some(generation) = self.arrived.pop_front() {
+        while let Some(generation) = self.arrivals.pop(self.now) {
+            let label = Label::of(generation.manifest());
+            if self.logged.contains(&label) || self.backfilled.contains(&label) {
+                continue;
+            }
             match follow(generation.clone()) {
-                true => self.logged.insert(&Label::of(generation.manifest())),
+                true => self.logged.insert(&label),
                 false => self.backfill(generation),
             }
         }
@@ -262,15 +327,22 @@ impl Copier {
         }
     }
 
-    /// What it asks of the cap, while we are `signing` video at this rate, and the `usual` outside busy scenes.
-    pub(super) fn demand(&self, now: Instant, signing: Rate, usual: Rate) -> CopyDemand {
+    /// What it asks of the cap, while we are `signing` renditions at these rates: the present one, and
+    /// the usual outside busy scenes.
+    pub(super) fn demand(&self, now: Instant, signing: &[(Rate, Rate)]) -> CopyDemand {
         if !self.link.is_up(now) {
             return CopyDemand::default();
         }
+        let cost_of = |rate: fn(&(Rate, Rate)) -> Rate| -> Rate {
+            let cost = |it| if self.abridger.abridges(it) { ABRIDGED_COST } else { LIVE_COST };
+            signing.iter().zip(0..).map(|(it, rendition)| rate(it).scaled(cost(rendition))).sum()
+        };
+        let (live, usual) = (cost_of(|it| it.0), cost_of(|it| it.0.min(it.1)));
+        let signing: Rate = signing.iter().map(|it| it.0).sum();
         let waiting = Rate::of(self.link.waiting_bytes(Lane::Live), CATCH_UP_TIME);
         CopyDemand {
-            live: signing.scaled(LIVE_COST) + waiting.min(signing.scaled(MOST_CATCH_UP)),
-            usual: usual.min(signing).scaled(LIVE_COST),
+            live: live + waiting.min(signing.scaled(MOST_CATCH_UP)),
+            usual,
             has_backlog: self.link.waiting_bytes(Lane::Backfill) > 0 || waiting > signing,
             in_use: self.link.pace.sent_rate,
         }
@@ -284,6 +356,7 @@ impl Copier {
     pub(super) fn on_timer(&mut self, now: Instant, partner: SocketAddr, net: &mut impl Net) {
         self.now = now;
         self.fetcher.on_timer(now);
+        self.abridger.forget_before(now - LIVE_TIME * 2);
         let forgotten = self.live_until.partition_point(|&(_, until)| until <= now);
         self.live_until.drain(..forgotten).for_each(|(label, _)| self.live.remove(&label));
         if let Some(lane) = self.link.sender(Lane::Live) {

@@ -1,4 +1,4 @@
-//! Keeps the copy from filling a line that is slower than the cap. See journal 4550.
+//! Keeps the copy from filling a line that is slower than the cap. See journals 4550 and 6303.
 //!
 //! Like LEDBAT, it slows down when the round trip grows, which is before viewers lose packets. Backfill
 //! gives way at the first sign of a queue, and the live copy only when the queue is long.
@@ -8,6 +8,8 @@ use crate::{Instant, Rate, TimeDelta};
 const INTERVAL: TimeDelta = TimeDelta::millis(200);
 /// The least round trip is forgotten after one or two of these, since routes change.
 const BASE_PERIOD: TimeDelta = TimeDelta::secs(60);
+/// A queue is the least of an interval's round trips, and of at least so many, however little is sent.
+const LEAST_SAMPLES: usize = 4;
 const SHORT_QUEUE: TimeDelta = TimeDelta::millis(30);
 const LONG_QUEUE: TimeDelta = TimeDelta::millis(100);
 /// A line that drops packets and queues none shows itself by losing clearly more than this share.
@@ -38,7 +40,9 @@ pub(super) struct Pace {
     pub jitter: TimeDelta,
     /// The least round trip in this interval, and in the one before.
     recent: [TimeDelta; 2],
-    /// Likewise by [`BASE_PERIOD`].
+    /// The latest round trips, newest first.
+    samples: [TimeDelta; LEAST_SAMPLES],
+    /// The least by [`BASE_PERIOD`].
     base: [TimeDelta; 2],
     base_began: Instant,
     began: Instant,
@@ -56,6 +60,7 @@ impl Pace {
             round_trip: TimeDelta::ZERO,
             jitter: TimeDelta::ZERO,
             recent: [NO_SAMPLE, TimeDelta::ZERO],
+            samples: [NO_SAMPLE; LEAST_SAMPLES],
             base: [NO_SAMPLE; 2],
             base_began: now,
             began: now,
@@ -76,6 +81,8 @@ impl Pace {
         self.jitter += (fall * 2 - self.jitter) / 16;
         self.round_trip = round_trip;
         self.recent[0] = self.recent[0].min(round_trip);
+        self.samples.rotate_right(1);
+        self.samples[0] = round_trip;
         self.base[0] = self.base[0].min(round_trip);
         self.lost_chunks += lost_chunks;
     }
@@ -96,6 +103,7 @@ impl Pace {
         if self.recent[0] == NO_SAMPLE {
             return;
         }
+        self.recent[0] = self.samples.into_iter().fold(self.recent[0], TimeDelta::min);
         // One late receipt may be the other origin's pause, so a long queue must show twice.
         let unqueued = self.base[0].min(self.base[1]) + self.jitter * 2;
         let [queue, earlier_queue] = self.recent.map(|it| it - unqueued);
@@ -115,7 +123,9 @@ impl Pace {
         }
         let delivered = self.limit.min(self.sent_rate).scaled(1.0 - lost_share);
         let cut = delivered.scaled(CUT).max(LEAST_RATE);
-        if queue > SHORT_QUEUE || is_lossy {
+        // Manifests alone make no queue, and their rate says nothing of what the line would carry.
+        let is_idle = self.sent_rate < LEAST_LOSSY_RATE.min(self.limit.scaled(0.5));
+        if (queue > SHORT_QUEUE && !is_idle) || is_lossy {
             let is_long = queue.min(earlier_queue) > LONG_QUEUE;
             self.limit = if is_long { cut } else { cut.max(live.min(self.limit)) };
             self.last_cut = now;

@@ -27,10 +27,15 @@ struct End {
     /// The session of input that it saves, and how far.
     session: Option<(u64, u64)>,
     followed: Vec<(Instant, Generation)>,
+    /// Its own feed has the bytes of whatever the other signs.
+    has_feed: bool,
+    share: Rate,
     /// Nothing that it sends arrives.
     is_mute: bool,
     /// When its line will have carried all that it has been given.
     line_free: Instant,
+    stopped_until: Instant,
+    next_tick: Instant,
     sent: Vec<(Instant, Vec<u8>)>,
 }
 
@@ -44,6 +49,8 @@ struct Pair {
     /// The line drops what exceeds its rate, but for a burst, and delays nothing.
     is_policed: bool,
     dropped: usize,
+    /// For about this share of the time each end's machine is stopped, for up to 150 ms at once.
+    stolen: f64,
     rng: ChaCha8Rng,
 }
 
@@ -61,6 +68,7 @@ impl Pair {
             line,
             is_policed: false,
             dropped: 0,
+            stolen: 0.0,
             rng,
         };
         pair.run_ms(300);
@@ -94,10 +102,16 @@ impl Pair {
     fn step(&mut self) {
         self.now += TimeDelta::millis(1);
         let now = self.now;
-        for (_, to, packet) in self.flying.extract_if(.., |it| it.0 <= now) {
+        for end in self.ends.iter_mut().filter(|it| self.stolen > 0.0 && now >= it.stopped_until) {
+            if self.rng.random_bool(self.stolen / (1.0 - self.stolen) / 75.0) {
+                end.stopped_until = now + TimeDelta::millis(self.rng.random_range(0..150));
+            }
+        }
+        let runs = self.ends.each_ref().map(|it| now >= it.stopped_until);
+        for (_, to, packet) in self.flying.extract_if(.., |it| it.0 <= now && runs[it.1]) {
             self.ends[to].receive(now, packet);
         }
-        for (side, end) in self.ends.iter_mut().enumerate() {
+        for (side, end) in self.ends.iter_mut().enumerate().filter(|it| runs[it.0]) {
             for bytes in end.turn(now) {
                 let Some(TrackerMessage::Copy(packet)) = TrackerMessage::parse(&bytes) else {
                     panic!("it sends nothing else");
@@ -145,8 +159,12 @@ impl End {
             signing: None,
             session: None,
             followed: Vec::new(),
+            has_feed: false,
+            share: SHARE,
             is_mute: false,
             line_free: now,
+            stopped_until: now,
+            next_tick: Instant::from_micros((now.as_micros() / 100_000 + 1) * 100_000),
             sent: Vec::new(),
         }
     }
@@ -165,8 +183,14 @@ impl End {
     }
 
     fn receive(&mut self, now: Instant, packet: CopyPacket) {
-        let (follows, mut followed) = (self.signing.is_none(), Vec::new());
         self.copier.on_packet(now, packet);
+        self.follow(now);
+    }
+
+    fn follow(&mut self, now: Instant) {
+        let (follows, mut followed) = (self.signing.is_none(), Vec::new());
+        let own = |it: &Manifest| generation(it.id.epoch, it.id.seq, GENERATION_BYTES);
+        self.copier.seek_live(now, |it| self.has_feed.then(|| own(it)));
         self.copier.offer_live(|it| follows.then(|| followed.push(it)).is_some());
         for generation in followed {
             self.followed.push((now, generation.clone()));
@@ -175,10 +199,12 @@ impl End {
     }
 
     fn turn(&mut self, now: Instant) -> Vec<Vec<u8>> {
-        if now.as_micros() % 100_000 == 0 {
+        self.follow(now);
+        while now >= self.next_tick {
+            self.next_tick += TimeDelta::millis(100);
             self.record();
-            let demand = self.copier.demand(now, self.signing.map_or(Rate::ZERO, |_| VIDEO), VIDEO);
-            self.copier.set_share(now, demand, SHARE);
+            let demand = self.copier.demand(now, self.signing.map(|_| (VIDEO, VIDEO)).as_slice());
+            self.copier.set_share(now, demand, self.share);
         }
         if self.tasks.front().is_some_and(|it| it.0 <= now && !self.is_disk_hung) {
             let (_, task) = self.tasks.pop_front().unwrap();
@@ -252,6 +278,23 @@ fn a_healthy_copy_costs_little_more_than_the_video_and_shows_none_of_it() {
 }
 
 #[test]
+fn only_manifests_cross_while_the_other_has_the_same_feed_and_nothing_is_missed_when_that_fails() {
+    let mut pair = Pair::new(1);
+    (pair.loss, pair.jitter_ms) = (0.05, 15);
+    pair.lead(0);
+    for has_feed in [true, false, true] {
+        pair.ends[1].has_feed = has_feed;
+        pair.run_ms(13_000);
+        let sent = pair.ends[0].bytes_sent(pair.now - TimeDelta::secs(10)..pair.now);
+        let copies = sent as f64 / (100 * GENERATION_BYTES) as f64;
+        assert!(if has_feed { copies < 0.06 } else { copies > 1.0 }, "{copies} copies");
+    }
+    pair.stop_recording();
+    pair.run_ms(1_000);
+    assert_eq!(pair.ends[1].followed_seqs(), Vec::from_iter(0..390));
+}
+
+#[test]
 fn the_live_copy_goes_on_for_a_while_though_nothing_comes_back() {
     let mut pair = Pair::new(1);
     pair.lead(0);
@@ -284,6 +327,18 @@ fn an_empty_disk_is_behind_until_it_has_caught_up_and_follows_live_meanwhile() {
 }
 
 #[test]
+fn an_origin_with_room_hands_over_quickly_while_the_other_is_slow_to() {
+    let mut pair = Pair::new(1);
+    (0..2).for_each(|side| pair.save_input(side));
+    pair.loss = 1.0;
+    pair.run_ms(30_000);
+    pair.stop_recording();
+    (pair.loss, pair.ends[0].share) = (0.0, Rate::kbps(200));
+    pair.run_ms(8_000);
+    assert!(pair.ends[0].labels().len() == 600 && pair.ends[1].labels().len() < 330);
+}
+
+#[test]
 fn an_origin_whose_partner_is_away_answers_with_what_it_has() {
     let mut pair = after_a_loss_of_seconds(60);
     pair.run_ms(1_500);
@@ -310,6 +365,20 @@ fn backfill_keeps_the_queue_of_a_thin_line_short_and_still_uses_it() {
     assert!(queues[10_000] < TimeDelta::millis(40), "{:?}", queues[10_000]);
     assert!(queues[19_999] < TimeDelta::millis(400), "{:?}", queues[19_999]);
     assert!(pair.ends[1].labels().len() > 350, "{}", pair.ends[1].labels().len());
+}
+
+#[test]
+fn machines_that_keep_being_stopped_are_not_taken_for_a_full_line() {
+    for seed in 0..12 {
+        let mut pair = Pair::new(seed);
+        pair.stolen = 0.3;
+        pair.lead(0);
+        pair.run_ms(30_000);
+        pair.stop_recording();
+        pair.restart(1, 0);
+        // It takes 3 s if they are never stopped.
+        pair.assert_levels_within_s(7);
+    }
 }
 
 #[test]
@@ -389,10 +458,20 @@ fn a_copier_with_another_key_is_not_heard() {
     assert!(pair.ends.iter().all(|it| !it.copier.link.is_up(pair.now)));
 }
 
-/// The disks assert that nothing is written twice.
 #[test]
 fn after_any_faults_both_folders_hold_all_that_either_kept_and_each_session_in_order() {
-    for seed in 0..200 {
+    assert_level_after_faults(0..200, 0.0);
+}
+
+#[test]
+fn and_so_they_do_with_feeds_that_come_and_go() {
+    assert_level_after_faults(200..300, 0.8);
+}
+
+/// After each fault, an end has the other's feed with this chance. The disks assert that nothing is written twice.
+fn assert_level_after_faults(seeds: std::ops::Range<u64>, feed_chance: f64) {
+    for seed in seeds {
+        let mut feeds = ChaCha8Rng::seed_from_u64(!seed);
         let mut pair = Pair::new(seed);
         (pair.loss, pair.jitter_ms) = [(0.0, 0), (0.05, 10), (0.1, 60)][seed as usize % 3];
         for _ in 0..12 {
@@ -408,6 +487,7 @@ fn after_any_faults_both_folders_hold_all_that_either_kept_and_each_session_in_o
                 6 => pair.save_input(side),
                 _ => pair.lead(side),
             }
+            pair.ends.iter_mut().for_each(|it| it.has_feed = feeds.random_bool(feed_chance));
             let millis = pair.rng.random_range(1..3_000);
             pair.run_ms(millis);
         }

@@ -567,6 +567,7 @@ impl Frontend {
     pub fn swarm_stats(&self, lane_prices: &[Rate]) -> Vec<SwarmStats> {
         let mut leased = self.edge.dependants();
         leased.retain(|&address, _| !self.tracker.counts_as_watching(address));
+        self.players.absent().for_each(|address| _ = leased.remove(&address));
         let describe = |(&lane, id): (&Rate, u8)| {
             let mut stats = self.tracker.audience(id, lane);
             stats.watching += leased.values().filter(|&&rendition| rendition == id).count();

@@ -11,6 +11,8 @@ use crate::{Instant, Rate, Ticket, TimeDelta};
 
 /// A cache may repeat an answer for this long, so a player is heard from about this often.
 const ANSWER_LIFE: TimeDelta = TimeDelta::secs(10);
+/// A player that is still playing has asked again by then.
+const OVERDUE: TimeDelta = TimeDelta::secs(12);
 /// A player that has asked for nothing for this long has gone.
 pub(super) const SILENCE: TimeDelta = TimeDelta::secs(25);
 /// The same for one that has had only the master playlist.
@@ -130,6 +132,14 @@ impl Players {
     pub fn count(&self) -> usize {
         let swept = self.next_sweep - SWEEP;
         self.all.values().filter(|it| it.has_played && swept - it.seen < SILENCE).count()
+    }
+
+    /// The holders of leases that are only being kept for them. They are no part of the audience.
+    pub fn absent(&self) -> impl Iterator<Item = SocketAddr> {
+        let swept = self.next_sweep - SWEEP;
+        let absent =
+            self.all.values().filter(move |it| !it.has_played || swept - it.seen > OVERDUE);
+        absent.map(|it| it.lease.0)
     }
 
     pub fn admit(
@@ -375,7 +385,7 @@ impl Player {
     /// Only the cache knows what it fetches. It is taken to play for as long as its last answer holds,
     /// and then until it would ask again. If it never does, it is taken to have left half way.
     fn count(&mut self, now: Instant, rate: Rate) {
-        let until = now.min(self.seen + ANSWER_LIFE + TimeDelta::secs(2));
+        let until = now.min(self.seen + OVERDUE);
         let time = (until - std::mem::replace(&mut self.counted, now)).max(TimeDelta::ZERO);
         if self.has_played {
             self.bytes += rate.bytes_in(time);

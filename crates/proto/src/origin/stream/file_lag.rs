@@ -34,6 +34,11 @@ impl FileLag {
         }
     }
 
+    /// Whether our input is a file.
+    pub fn is_playing(&self) -> bool {
+        self.own.is_some()
+    }
+
     /// A report for a heartbeat whose clock `stamp` reads, if one is due.
     pub fn report(&mut self, now: Instant, stamp: impl Fn(Instant) -> u64) -> Option<FileReport> {
         let own =

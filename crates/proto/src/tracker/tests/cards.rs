@@ -6,8 +6,8 @@ use crate::fixtures::*;
 use crate::tracker::*;
 use crate::webrtc::tab_address;
 use crate::wire::{
-    Announcement, Candidate, Card, Deck, Description, Introduction, Nat, Reach, RequestHeader,
-    StandingCard,
+    AdmissionDecision, Announcement, Candidate, Card, Deck, Description, Introduction, Nat, Reach,
+    RequestHeader, StandingCard,
 };
 use crate::{PeerKey, Role};
 
@@ -250,4 +250,100 @@ fn in_a_rush_a_parent_whose_cards_have_run_out_is_named_no_more() {
     rig.announce(tab(1), header(1), Some(deck(true, 0..2, &[])));
     let counts = [2, 3, 4].map(|it| named(&rig.ask(tab(it), Some(deck(false, 0..12, &[])))));
     assert_eq!(counts, [1, 1, 0]);
+}
+
+#[test]
+fn in_a_crowds_rush_a_parent_that_has_no_cards_left_is_not_named() {
+    let mut rig = rush();
+    for number in (1..1_100).chain(1..1_100) {
+        let cards = if number % 2 == 0 { 0..32 } else { 0..0 };
+        let sent = rig.announce(tab(number), header(number.into()), Some(deck(true, cards, &[])));
+        if sent.iter().any(|it| matches!(it.1, TrackerMessage::BriefOffer(_))) {
+            assert_eq!(rig.tracker.handlers[0].table.is_on_offer(tab(number)), number % 2 == 0);
+        }
+    }
+}
+
+/// The parents that a `tab` has been told of as it was admitted, and how long it was last told to listen.
+fn verdict(sent: &Sent, tab: SocketAddr) -> (Option<usize>, Option<i64>) {
+    let (mut parents, mut wait_ms) = (None, None);
+    for (_, message) in sent.iter().filter(|it| it.0 == tab) {
+        assert!(wait_ms.is_none(), "a tab that stops listening would miss {message:?}");
+        match message {
+            TrackerMessage::PeerResponse(it) if it.decision == AdmissionDecision::Admitted => {
+                parents = Some(it.parents.len())
+            }
+            TrackerMessage::AwaitRoom(time) => wait_ms = Some(time.as_millis()),
+            _ => {}
+        }
+    }
+    (parents, wait_ms)
+}
+
+impl Rig {
+    /// A swarm with no upload to spare, and so many tabs from 1,000 on that have kept asking for 3 s.
+    fn with_queue(len: u16) -> Self {
+        let mut rig = Rig::new(false);
+        for _ in 0..10 {
+            let full = |token| RequestHeader { upload_lanes: Some(10), ..header(token) };
+            (1..30).for_each(|it| _ = rig.announce(tab(it), full(it.into()), None));
+            (1_000..1_000 + len).for_each(|it| _ = rig.queue(it, 4));
+            (0..3).for_each(|_| _ = rig.wait(100));
+        }
+        rig
+    }
+
+    fn wait(&mut self, ms: i64) -> Sent {
+        let mut net = Notepad::default();
+        self.now += TimeDelta::millis(ms);
+        self.tracker.on_timer(self.now, &mut net);
+        net.destinations.into_iter().zip(net.payloads).collect()
+    }
+
+    /// A newcomer that has waited so long asks to be let in.
+    fn queue(&mut self, number: u16, age_s: u16) -> Sent {
+        let header = RequestHeader {
+            admitted: false,
+            upload_lanes: Some(0),
+            age_s,
+            ..header(number.into())
+        };
+        let request = TrackerMessage::PeerRequest(header, 12);
+        self.show(tab(number), Some(deck(false, 0..5, &[])), Some(request))
+    }
+
+    /// Parents come, until the swarm has ample room.
+    fn grow(&mut self) -> Sent {
+        let parent =
+            |it: u16| self.announce(tab(it), header(it.into()), Some(deck(true, 0..32, &[])));
+        (100..600).flat_map(parent).collect()
+    }
+}
+
+#[test]
+fn new_tabs_in_a_long_queue_are_let_in_by_turns_with_no_further_request() {
+    let (mut rig, tabs) = (Rig::with_queue(300), [5_002, 5_000, 5_001]);
+    assert_eq!(tabs.map(|it| verdict(&rig.queue(it, 0), tab(it))), [(None, Some(7_500)); 3]);
+    rig.wait(500);
+    assert_eq!(verdict(&rig.queue(tabs[0], 0), tab(tabs[0])), (None, Some(7_000)), "its old place");
+    let sent = rig.grow();
+    for number in tabs {
+        assert_eq!(verdict(&sent, tab(number)), (Some(5), Some(0)), "no more than it has cards");
+    }
+    let turns = sent.iter().filter(|it| matches!(it.1, TrackerMessage::AwaitRoom(_)));
+    assert_eq!(Vec::from_iter(turns.map(|it| it.0)), tabs.map(tab));
+}
+
+#[test]
+fn no_place_is_given_in_a_short_queue_or_twice_and_none_outlasts_its_time_or_its_tabs_consent() {
+    assert_eq!(verdict(&Rig::with_queue(20).queue(5_000, 0), tab(5_000)), (None, None));
+    let mut rig = Rig::with_queue(300);
+    assert_eq!(verdict(&rig.queue(5_000, 8), tab(5_000)), (None, None));
+    [5_001, 5_002].into_iter().for_each(|it| _ = rig.queue(it, 0));
+    let sent = rig.announce(tab(5_001), RequestHeader { no_peers: true, ..header(5_001) }, None);
+    assert_eq!(verdict(&sent, tab(5_001)), (None, Some(0)));
+    assert_eq!(rig.tracker.handlers[0].listeners.len(), 1);
+    rig.wait(7_500);
+    assert_eq!(rig.tracker.handlers[0].listeners.len(), 0);
+    assert_eq!(verdict(&rig.grow(), tab(5_002)), (None, None));
 }

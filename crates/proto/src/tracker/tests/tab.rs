@@ -113,6 +113,33 @@ fn announce_from(
 }
 
 #[test]
+fn a_newcomer_stops_announcing_sooner_at_an_overloaded_tracker_and_at_once_if_it_gives_nothing() {
+    let announcements = |upload_lanes, level| {
+        let mut tracker = tracker();
+        // One of this prefix is on the panel, which stands for the rest.
+        let address_of = |number: u16| tab_address(&[number as u8; 16], [11, 0, 0, 1].into());
+        tracker.panel.tick(at(0), 1);
+        for second in [0, 2, 4, 6] {
+            announce_from(&mut tracker, (&[1, 2], address_of), second, false);
+        }
+        tracker.panel.tick(at(6_000), 1);
+        let load = crate::tracker::load::Load { level, ..tracker.shedder.load() };
+        let header = RequestHeader { upload_lanes: Some(upload_lanes), ..RequestHeader::default() };
+        let goes_on = |&second: &i64| {
+            let (now, from, priority) = (at(1_000 * second), address_of(3), Priority::Proven);
+            let request = Request { now, from, header, priority, load, surveyed: None };
+            let room = upload_lanes;
+            let offer =
+                Announcement { key: PeerKey([1; 32]), room, defaulter: None, headcount: None };
+            let answer = tracker.handlers[0].on_announce(&request, offer, &mut tracker.panel);
+            answer.decision == AdmissionDecision::AnnounceAck
+        };
+        1 + (7..20).step_by(2).take_while(goes_on).count()
+    };
+    assert_eq!([announcements(50, 0.0), announcements(50, 0.9), announcements(0, 0.0)], [4, 3, 1]);
+}
+
+#[test]
 fn a_crowd_of_tabs_is_counted_through_a_panel_and_seems_to_fare_and_to_leave_as_that_does() {
     let (mut tracker, mut announcing) = (tracker(), Vec::from_iter(0..10_000));
     for second in (0..20).step_by(2) {

@@ -3,10 +3,14 @@
 use crate::edge::{FETCH_TIMEOUT, Purpose, Server, lease_length};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Moved, Place};
-use crate::{Epoch, GenerationId, Instant, Params, TimeDelta};
+use crate::{Epoch, GenerationId, Instant, Params, Rate, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
 const RETRY: TimeDelta = TimeDelta::secs(1);
+/// A holder whose picture will stop with its lease does not back off when this little of that is left. It asks
+/// every other round trip, but no more often than `LAST_RETRY`. See journal 6300.
+const LAST_CHANCE: TimeDelta = TimeDelta::secs(3);
+const LAST_RETRY: TimeDelta = TimeDelta::millis(300);
 /// After refusals, the wait grows up to this many times [`RETRY`].
 const MOST_RETRIES: u32 = 30;
 /// A holder whose fetches bring nothing calls its tracker within this long, however large the crowd.
@@ -163,6 +167,11 @@ impl Lease {
         (self.drawn - self.drawn_before) as f64 >= share * allowed as f64
     }
 
+    /// Whether it refills at less than this `rate`.
+    pub fn is_slower_than(&self, rate: Rate) -> bool {
+        self.grant.is_some_and(|it| it.terms.rate < rate)
+    }
+
     pub fn needs_renewal(&self, now: Instant) -> bool {
         now >= self.renewal_due()
     }
@@ -251,11 +260,18 @@ impl Lease {
         let (count, first, _) = self.unanswered.unwrap_or((0, now, (purpose, whole_stream)));
         // A response to so old a request is not coming, and the lease would be counted from it.
         let first = if now - first > RETRY * 2 { now } else { first };
-        self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
         self.vain_since = self.vain_since.min(now);
-        // A tracker is left only after several requests, and that must be before the lease ends.
-        let is_pressed = self.may_have_to_move && self.place.is_some() && now < self.ends;
-        self.next_request = now + RETRY * if is_pressed { 1 } else { 1 << count.min(2) };
+        let is_holding = self.place.is_some() && now < self.ends;
+        let (count, wait) = match is_holding {
+            true if self.ends - now < LAST_CHANCE => {
+                (0, (self.round_trip * 2).max(LAST_RETRY).min(RETRY))
+            }
+            // A tracker is left only after several requests, and that must be before the lease ends.
+            true if self.may_have_to_move => (count + 1, RETRY),
+            _ => (count + 1, RETRY * (1 << count.min(2))),
+        };
+        (self.unanswered, self.next_request) =
+            (Some((count, first, (purpose, whole_stream))), now + wait);
         Some(self.describe(now, (purpose, whole_stream), server, is_behind))
     }
 
@@ -389,7 +405,6 @@ impl Lease {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Rate;
     use crate::fixtures::{EPOCH, NEXT_EPOCH, at};
     use crate::wire::{LeaseTerms, ObjectKeys, Span};
 
@@ -431,6 +446,17 @@ mod tests {
     fn a_holder_in_a_crowd_renews_in_time_to_outlast_a_silent_tracker() {
         let due = |nth| Lease { ends: at(120_000), ..lease(nth, 20_000) }.renewal_due();
         assert!((0..20_000).all(|nth| (at(100_000)..at(110_000)).contains(&due(nth))));
+    }
+
+    #[test]
+    fn a_holder_asks_five_times_before_its_lease_ends_and_backs_off_only_then() {
+        let mut lease = Lease { ends: at(25_000), ..lease(0, 1) };
+        let asked = (0..40_000).step_by(100).filter(|&ms| {
+            lease.needs_renewal(at(ms))
+                && lease.request(at(ms), (Purpose::NoPath, true), Server::Edge, false).is_some()
+        });
+        let expected = [23_500, 23_800, 24_100, 24_400, 24_700, 25_000, 26_000, 28_000];
+        assert_eq!(Vec::from_iter(asked), [&expected[..], &[32_000, 36_000]].concat());
     }
 
     #[test]

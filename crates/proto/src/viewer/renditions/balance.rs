@@ -23,6 +23,8 @@ pub(crate) struct Balancer<'a> {
     pub ladder: &'a Ladder,
     pub own: &'a Rung,
     pub uplink: Rate,
+    /// The one by which trackers lessen a swarm's supply.
+    pub safety_margin: f64,
 }
 
 impl Balancer<'_> {
@@ -31,11 +33,19 @@ impl Balancer<'_> {
         (self.params.gain * count / self.own.demand.max(1.0)).clamp(0.0, 1.0)
     }
 
+    /// The room that our swarm would lose with us. Its supply is stated less a margin against the loss
+    /// of its strongest. The more of the swarm we are, the more of that margin goes with us.
+    fn counted_surplus(&self) -> f64 {
+        let streams = self.uplink.ratio(self.own.price());
+        let part = streams / (streams + self.own.supply).max(f64::EPSILON);
+        self.own.surplus(self.uplink) - self.safety_margin * streams * part
+    }
+
     /// Up to each rendition within `ceiling`, highest first, as far as both swarms can afford it.
     pub fn steps_up(&self, ceiling: Rate) -> impl Iterator<Item = (Move, f64)> {
         let limit = self.params.target_load;
         // The last to leave a swarm lets nobody down.
-        let taken = if self.own.demand > 1.5 { self.own.surplus(self.uplink) } else { 0.0 };
+        let taken = if self.own.demand > 1.5 { self.counted_surplus() } else { 0.0 };
         let fits = |room: f64, each: f64| if each > 0.0 { (room / each).floor() } else { f64::MAX };
         let higher = self
             .ladder

@@ -368,7 +368,7 @@ fn jitter_makes_a_source_that_keeps_level_wait_under_a_second() {
     }
 }
 
-/// It gains only 12 ms while it is waited for, as a healthy source may. See `docs/reference/limits.md`.
+/// It gains only 12 ms while it is waited for, as a healthy source may. See `docs/limits.md`.
 #[test]
 fn a_backlog_whose_gain_is_within_the_jitter_of_a_healthy_source_is_stopped_once_it_shows() {
     let let_through = let_through(103, 40, 0);

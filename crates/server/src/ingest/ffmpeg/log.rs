@@ -9,6 +9,8 @@ use super::look::Look;
 
 /// The cause of a failure comes a line or two before ffmpeg's last.
 const KEPT_ERRORS: usize = 3;
+const ROLES: [&str; 5] =
+    ["(comment)", "(visual impaired)", "(hearing impaired)", "(descriptions)", "(clean effects)"];
 
 /// One track of the input.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +24,9 @@ pub struct Track {
     pub codec: String,
     /// It is sound that had not begun when ffmpeg stopped looking, and so is left out.
     pub is_unheard: bool,
+    pub is_default: bool,
+    /// It is marked as commentary, audio description or the like.
+    pub has_role: bool,
     pub look: Look,
 }
 
@@ -53,6 +58,8 @@ impl Track {
             kind,
             codec: details.split([' ', ',']).next()?.into(),
             is_unheard: details.contains(", 0 channels"),
+            is_default: details.contains("(default)"),
+            has_role: ROLES.iter().any(|it| details.contains(it)),
             look: Look::parse(details),
         })
     }

@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use swarmcast_media::EnhancedCodec;
+use swarmcast_media::{EnhancedCodec, InputReader};
 use swarmcast_proto::TimeDelta;
 
 use self::log::{Kind, Log, Track};
@@ -234,7 +234,11 @@ impl Ffmpeg {
             Kind::Data => self.is_live && !self.is_copy && track.codec == "scte_35",
             Kind::Video | Kind::Subtitles => needed.contains(track),
         };
-        Ok(tracks.iter().filter(|it| !is_kept(it)).map(Track::to_string).collect())
+        let sounds = Vec::from_iter(tracks.iter().filter(|it| it.kind == Kind::Audio));
+        let has_marks = sounds.len() > 1
+            && sounds.iter().any(|it| it.has_role || (it.is_default && !sounds[0].is_default));
+        let marks = has_marks.then(|| InputReader::SOUND_MARKS.into());
+        Ok(tracks.iter().filter(|it| !is_kept(it)).map(Track::to_string).chain(marks).collect())
     }
 }
 

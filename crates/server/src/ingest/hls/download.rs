@@ -7,12 +7,14 @@ use swarmcast_media::objects::{Object, Reading};
 
 use super::playlist::{Entry, Map};
 use super::timing::{MAX_POLL_INTERVAL, POLLS_PER_ENTRY};
-use super::upstream::{FetchError, Upstream};
+use super::upstream::{Answer, FetchError, Upstream};
 
 /// An entry is given up after twice its duration, or this long if that is longer.
 const MIN_MEDIA_TIMEOUT: Duration = Duration::from_secs(2);
 /// Real initialisation sections have about 1 kB, or a few with DRM.
 const MAX_INIT_BYTES: usize = 16 << 10;
+/// This much of a segment is compared with its last part.
+const ENDING_BYTES: usize = 1_024;
 
 pub struct Downloader {
     upstream: Upstream,
@@ -27,9 +29,31 @@ impl Downloader {
 
     /// The entry's own bytes, unless they are more than `limit`.
     pub fn bytes_of(&self, entry: &Entry, limit: usize) -> Result<Vec<u8>, FetchError> {
-        let timeout = (2 * entry.duration).max(MIN_MEDIA_TIMEOUT);
-        let get = || self.upstream.media(&entry.url, entry.range.as_ref(), limit, timeout);
+        let get =
+            || self.upstream.media(&entry.url, entry.range.as_ref(), limit, timeout_of(entry));
         with_retry(get, entry.duration)
+    }
+
+    /// The same, but they are taken to be the `likely` ones if the server's have that length and that ending.
+    pub fn bytes_if_not(
+        &self,
+        likely: Vec<u8>,
+        entry: &Entry,
+        limit: usize,
+    ) -> Result<Vec<u8>, FetchError> {
+        let (len, ending) =
+            (likely.len() as u64, &likely[likely.len().saturating_sub(ENDING_BYTES)..]);
+        let range = match &entry.range {
+            Some(own) if own.end - own.start != len => return self.bytes_of(entry, limit),
+            Some(own) => own.end - ending.len() as u64..own.end,
+            // One byte more shows whether the file is longer.
+            None => len - ending.len() as u64..len + 1,
+        };
+        match self.upstream.range_or_all(&entry.url, &range, limit, timeout_of(entry)) {
+            Ok(Answer::Range(bytes)) if bytes == ending => Ok(likely),
+            Ok(Answer::All(bytes)) if entry.range.is_none() => Ok(bytes),
+            _ => self.bytes_of(entry, limit),
+        }
     }
 
     /// Those `bytes` with their initialisation section.
@@ -62,6 +86,10 @@ pub fn is_doubtful(entry: &Entry, bytes: &[u8], reading: Reading) -> bool {
         Reading::Untimed => false,
         Reading::Unknown => true,
     }
+}
+
+fn timeout_of(entry: &Entry) -> Duration {
+    (2 * entry.duration).max(MIN_MEDIA_TIMEOUT)
 }
 
 /// A cache may have the playlist a moment before the media, or have closed our connection.

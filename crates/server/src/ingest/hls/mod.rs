@@ -11,6 +11,7 @@
 mod allowance;
 mod cursor;
 mod download;
+mod joined;
 mod places;
 mod plan;
 mod queries;

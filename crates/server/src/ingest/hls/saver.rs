@@ -15,7 +15,7 @@ use super::plan::Plan;
 use super::playlist::{Entry, Playlist};
 use super::timing::MIN_POLL_INTERVAL;
 use super::upstream::{FetchError, Upstream};
-use super::wants::{MAX_AGE, Saving, Wants};
+use super::wants::{MAX_AGE, Saving, Want, Wants};
 use crate::clock;
 use crate::log::input::HlsTap;
 
@@ -79,7 +79,7 @@ fn fetch_the_rest(
             ended.get_or_insert_with(clock::now);
         }
         let next = wants.lock().next(ended.unwrap_or_else(clock::now));
-        let Some((listing, entry)) = next else {
+        let Some(Want { listing, entry, joined_parts }) = next else {
             if ended.is_some() {
                 return;
             }
@@ -92,7 +92,11 @@ fn fetch_the_rest(
         {
             downloader = Downloader::new(upstream.clone());
         }
-        let bytes = downloader.bytes_of(&entry, allowance.available(clock::now(), MAX_AGE / 2));
+        let limit = allowance.available(clock::now(), MAX_AGE / 2);
+        let bytes = match joined_parts {
+            Some(likely) => downloader.bytes_if_not(likely, &entry, limit),
+            None => downloader.bytes_of(&entry, limit),
+        };
         let answer = bytes.map(|it| downloader.object_of(String::new(), &entry, it));
         allowance.spend(answer.as_ref().map_or(0, |it| it.bytes.len()));
         let mut wants = wants.lock();

@@ -140,9 +140,10 @@ impl Site {
             let wall = Duration::from_millis(1_000_000 + ms);
             let (cursor, wants) =
                 origin.get_or_insert_with(|| (Cursor::new(&url), Wants::new(wall, now)));
-            let mut fetch = |wants: &mut Wants, entry: &Entry| {
+            let mut fetch = |wants: &mut Wants, entry: &Entry, likely: Option<Vec<u8>>| {
                 let answer = self.media(entry, ms);
-                downloads += usize::from(answer.is_ok());
+                downloads +=
+                    usize::from(answer.as_ref().is_ok_and(|it| Some(&it.bytes) != likely.as_ref()));
                 let saving = wants.take(now, entry, answer.as_ref());
                 saved.extend(
                     saving.map(|it| (it.label, it.object.map_or(vec![], |it| it.bytes.clone()))),
@@ -153,13 +154,15 @@ impl Site {
                     let playlist = Playlist::parse(&text, &url, &Variables::new()).unwrap();
                     let news = cursor.advance(now, &playlist);
                     wants.list(now, &playlist, &news);
-                    news.entries.iter().for_each(|(_, entry)| fetch(wants, entry));
+                    news.entries.iter().for_each(|(_, entry)| fetch(wants, entry, None));
                     wants.release(now);
                 }
                 None => wants.note_break(),
             }
             for _ in 0..2 {
-                wants.next(now).into_iter().for_each(|(_, entry)| fetch(wants, &entry));
+                if let Some(want) = wants.next(now) {
+                    fetch(wants, &want.entry, want.joined_parts);
+                }
             }
         }
         (saved, downloads)
@@ -219,6 +222,12 @@ fn a_segment_that_is_its_parts_is_not_saved_again() {
     let bytes: usize = site.follow(20).0.iter().map(|it| it.1.len()).sum();
     assert!(bytes <= 21 * bytes_of(('m', 0), 0).len() / 2, "only the first may come twice");
     assert_eq!(site.export(20), whole(film('m', 0..10)));
+}
+
+#[test]
+fn nor_is_it_downloaded_again() {
+    let site = Site { has_parts: true, ..Site::of(vec![packager(0, film('m', 0..10))]) };
+    assert_eq!(site.follow(20).1, 19 + 1, "the parts, and the segment that had begun already");
 }
 
 #[test]

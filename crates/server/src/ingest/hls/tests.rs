@@ -273,7 +273,7 @@ https://backup.example/high.m3u8"#;
     assert_eq!(plan.mean_rates, [None, Some(swarmcast_proto::Rate::kbps(400))]);
 }
 
-/// What a server has at each path, which any cookies must follow: a status line with any headers, and a body.
+/// What a server has at each path, which any cookies must follow, and a range may: a status line with any headers, and a body.
 type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
 
 /// An origin's input, following a server that a test can change.
@@ -291,8 +291,12 @@ fn answer(mut stream: &TcpStream, files: &Files) -> Option<()> {
     let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
     let target = head.first()?.split(' ').nth(1)?;
     let cookie = head.iter().find_map(|it| it.strip_prefix("cookie: "));
-    let file =
-        files.lock().get(&cookie.map_or(target.into(), |it| format!("{target} {it}"))).cloned();
+    let range = head.iter().find_map(|it| it.strip_prefix("range: "));
+    let keys = [
+        cookie.or(range).map(|it| format!("{target} {it}")),
+        cookie.is_none().then(|| target.into()),
+    ];
+    let file = keys.iter().flatten().find_map(|it| files.lock().get(it).cloned());
     let (status, body) = file.unwrap_or(("404 Not Found".into(), Vec::new()));
     if status == "hang" {
         thread::sleep(Duration::from_secs(60));
@@ -485,6 +489,36 @@ fn a_server_that_can_hold_requests_is_asked_for_the_next_part() {
     rig.put_master("a");
     rig.until(|rig| rig.has_ended);
     assert_eq!(whole_objects(&rig.stream).len(), 2);
+}
+
+#[test]
+fn joined_parts_stand_for_a_segment_only_if_it_has_their_length_and_their_ending() {
+    let ((host, files), parts) = (serve(), Vec::from_iter((0..5_000).map(|it| (it % 251) as u8)));
+    let url: Url = format!("{host}/0.ts").parse().unwrap();
+    let (resolver, egress) = (ScopedResolver::new(&url), crate::Egress::new(None));
+    let downloader = download::Downloader::new(Upstream::new(resolver, Cookies::default(), egress));
+    let whole = playlist::Entry { url, ..parse(&segments("N.ts", 0..1)).entries.remove(0) };
+    let stretch = |range| playlist::Entry { range: Some(range), ..whole.clone() };
+    let (partial, download) = ("206 Partial Content", b"downloaded".to_vec());
+    let (ending, longer) = (&parts[3_976..], &[&parts[3_976..], &[0]].concat()[..]);
+    for (entry, asked, status, answer, expected) in [
+        (whole.clone(), "3976-5000", partial, ending, Some(&parts[..])),
+        (whole.clone(), "3976-5000", partial, longer, Some(&download)),
+        (whole.clone(), "3976-5000", partial, &ending[..1_000], Some(&download)),
+        (whole.clone(), "3976-5000", partial, &parts[..1_024], Some(&download)),
+        (whole.clone(), "3976-5000", "416 Range Not Satisfiable", b"", Some(&download)),
+        (whole.clone(), "3976-5000", "200 OK", b"no ranges", Some(b"no ranges")),
+        (stretch(100..5_100), "4076-5099", partial, ending, Some(&parts)),
+        (stretch(99..5_100), "4076-5099", partial, ending, None),
+        (stretch(100..5_100), "4076-5099", "200 OK", b"no ranges", None),
+    ] {
+        *files.lock() = BTreeMap::from([
+            ("/0.ts".into(), ("200 OK".into(), download.clone())),
+            (format!("/0.ts bytes={asked}"), (status.into(), answer.into())),
+        ]);
+        let bytes = downloader.bytes_if_not(parts.clone(), &entry, 1 << 20).ok();
+        assert_eq!(bytes.as_deref(), expected, "{:?}: {status}", entry.range);
+    }
 }
 
 #[test]

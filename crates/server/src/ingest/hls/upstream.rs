@@ -17,6 +17,12 @@ use crate::Egress;
 #[derive(Clone)]
 pub struct Upstream(Client);
 
+/// What a server sent when it was asked for a range.
+pub enum Answer {
+    Range(Vec<u8>),
+    All(Vec<u8>),
+}
+
 impl Upstream {
     pub fn new(resolver: ScopedResolver, cookies: Cookies, egress: Egress) -> Self {
         Self(Client::new(resolver, cookies, MeteredConnector(egress)))
@@ -49,6 +55,19 @@ impl Upstream {
         let bytes = read_body(response, limit as u64)?;
         let is_exact = range.is_none_or(|range| bytes.len() as u64 == range.end - range.start);
         if is_exact { Ok(bytes) } else { Err(FetchError::Range) }
+    }
+
+    /// What the file has of `range`, or all of it if the server ignores that.
+    pub fn range_or_all(
+        &self,
+        url: &Url,
+        range: &Range<u64>,
+        limit: usize,
+        timeout: Duration,
+    ) -> Result<Answer, FetchError> {
+        let (response, _) = self.get(url, Some(range), timeout)?;
+        let is_range = response.status() == StatusCode::PARTIAL_CONTENT;
+        read_body(response, limit as u64).map(if is_range { Answer::Range } else { Answer::All })
     }
 
     /// A good answer, and where it came from.

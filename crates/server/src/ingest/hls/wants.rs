@@ -12,6 +12,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::cursor::News;
 use super::download::{digest_of, is_doubtful};
+use super::joined::JoinedParts;
 use super::playlist::{Entry, Playlist};
 use super::upstream::FetchError;
 
@@ -35,8 +36,8 @@ pub struct Wants {
     grew: Instant,
     is_broken: bool,
     slots: BTreeMap<u64, Slot>,
-    /// The bytes of each recent segment's saved parts.
-    parts: BTreeMap<u64, blake3::Hasher>,
+    /// Each recent segment's saved parts.
+    parts: JoinedParts,
     /// The numbers of the segments that were saved before the break, and the digest of the last.
     saved_before: (BTreeSet<u64>, u64),
 }
@@ -59,6 +60,14 @@ enum Turn {
     Held,
     Due(Instant),
     Saved,
+}
+
+/// A segment to fetch.
+pub struct Want {
+    pub listing: u64,
+    pub entry: Entry,
+    /// What it probably is.
+    pub joined_parts: Option<Vec<u8>>,
 }
 
 /// What to write of an answer.
@@ -131,7 +140,7 @@ impl Wants {
                 || (!it.is_tried && it.turn != Turn::Saved)
                 || (at >= first_listed && now - it.listed < delta(MAX_AGE))
         });
-        self.parts.retain(|at, _| Some(*at) > newest || self.slots.contains_key(at));
+        self.parts.retain(|at| Some(at) > newest || self.slots.contains_key(&at));
     }
 
     /// The track has fetched what it was going to.
@@ -140,9 +149,9 @@ impl Wants {
         held.for_each(|it| it.turn = Turn::Due(now));
     }
 
-    /// The segment that has been due for longest, with its listing. What has failed is not tried again
+    /// The segment that has been due for longest. What has failed is not tried again
     /// during a break, since its address may be another's by then.
-    pub fn next(&mut self, now: Instant) -> Option<(u64, Entry)> {
+    pub fn next(&mut self, now: Instant) -> Option<Want> {
         loop {
             let open = self.slots.iter().filter(|(_, it)| !it.is_tried || !self.is_broken);
             let due = open.filter_map(|(&at, it)| match it.turn {
@@ -154,7 +163,8 @@ impl Wants {
             let slot = self.slots.get_mut(&at)?;
             // If the next goes on where it ends, then it is only its stated length that is wrong.
             if slot.span.zip(next).is_none_or(|(own, next)| own.jump_to(next).is_some()) {
-                return Some((self.listing, slot.entry.clone()));
+                let (listing, entry) = (self.listing, slot.entry.clone());
+                return Some(Want { listing, entry, joined_parts: self.parts.take(at) });
             }
             slot.turn = Turn::Saved;
         }
@@ -175,8 +185,7 @@ impl Wants {
         let object = answer.ok().filter(|it| !it.bytes.is_empty());
         let digest = object.map_or(0, |it| u64::from_be_bytes(it.digest));
         let Some(slot) = self.slots.get_mut(&entry.sequence).filter(|_| entry.part == 0) else {
-            let bytes = object.map_or(&[][..], |it| &it.bytes);
-            self.parts.entry(entry.sequence).or_default().update(bytes);
+            self.parts.add(entry.sequence, object);
             let label = Label { digest, ..self.label_of(entry, Duration::ZERO) };
             return Some(Saving { label, object });
         };
@@ -206,8 +215,7 @@ impl Wants {
                 self.slots.entry(at).and_modify(|it| it.turn = Turn::Saved);
             }
         }
-        let joined = self.parts.get(&entry.sequence).map(blake3::Hasher::finalize);
-        let is_joined = joined.is_some_and(|it| it.as_bytes().starts_with(&digest.to_be_bytes()));
+        let is_joined = self.parts.make_up(entry.sequence, digest);
         is_new.then_some(Saving { label, object: object.filter(|_| !is_anchor && !is_joined) })
     }
 
@@ -219,7 +227,7 @@ impl Wants {
             self.saved_before = (numbers.map(|(&at, _)| at).collect(), slot.label.digest);
         }
         self.listing = (self.date().as_micros() as u64).max(self.listing + 1);
-        self.parts.clear();
+        self.parts = JoinedParts::default();
         self.is_broken = false;
     }
 

@@ -26,6 +26,7 @@ use std::path::{Path, PathBuf};
 
 pub use cover::Cover;
 pub use hls_tap::HlsTap;
+pub use queue::Notices;
 pub(super) use queue::Sent;
 pub use record::{Content, Record, SentAs, Session};
 pub(super) use replay::first_record_from;

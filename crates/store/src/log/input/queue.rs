@@ -1,6 +1,7 @@
 //! What inputs and the log hand to the writer, and what it has to tell the operator.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -35,6 +36,10 @@ pub(super) struct Queue {
     pub sent: Vec<(usize, Sent)>,
     /// Of the records here, and of those that are being written.
     pub bytes: usize,
+    /// The same of `sent`. The log cannot be trimmed there yet.
+    pub sent_bytes: u64,
+    /// The latest record is of a pipe that is too fast to be live.
+    pub is_unpaced: bool,
     /// Bytes have been refused since the writer last looked.
     pub has_overflowed: bool,
     pub keeps_log: bool,
@@ -47,6 +52,23 @@ pub(super) struct News {
     /// Why nothing is being saved.
     pub fault: Option<String>,
     pub filling: Option<String>,
+}
+
+/// News of the disk, for the operator. What is left of it is told when this is dropped.
+pub struct Notices(pub(super) Arc<Shared>);
+
+impl Notices {
+    /// Logs it on this thread, which may have a stream's name.
+    pub fn tell(&self) {
+        let notices = std::mem::take(&mut self.0.news.lock().notices);
+        notices.iter().for_each(|it| tracing::info!("{it}"));
+    }
+}
+
+impl Drop for Notices {
+    fn drop(&mut self) {
+        self.tell();
+    }
 }
 
 /// No lock here is held while the disk is used.
@@ -65,13 +87,19 @@ pub(super) struct Shared {
 }
 
 impl Shared {
+    /// How far a pipe with no pacing may lead the writer, and so may the log that is made from it.
+    /// On a small disk, a log that no cover has reached could otherwise take the room for saving the input.
+    fn most_lead(&self) -> usize {
+        self.disk_bytes.map_or(QUEUE_BYTES, |it| QUEUE_BYTES.min((it / 32) as usize))
+    }
+
     pub fn push(&self, record: Record, may_wait: bool) {
         let is_on_air = record.session.input < Session::OFF_AIR;
         let mut queue = if is_on_air { self.queue.lock() } else { self.reserves.lock() };
-        // On a small disk, the log that is made from a full queue could take the room for saving it.
-        let most_lead =
-            self.disk_bytes.map_or(QUEUE_BYTES, |it| QUEUE_BYTES.min((it / 32) as usize));
-        while may_wait && queue.bytes >= most_lead && !queue.is_closed {
+        if std::mem::replace(&mut queue.is_unpaced, may_wait) && !may_wait {
+            self.has_room.notify_all();
+        }
+        while may_wait && queue.bytes >= self.most_lead() && !queue.is_closed {
             self.has_room.wait(&mut queue);
         }
         if queue.bytes >= QUEUE_BYTES && record.content != Content::End {
@@ -82,6 +110,17 @@ impl Shared {
         if !queue.records.last_mut().filter(is_recent).is_some_and(|last| last.absorb(&record)) {
             queue.records.push(record);
         }
+    }
+
+    /// The log of live input never waits.
+    pub fn push_sent(&self, sent: Sent) {
+        let mut queue = self.queue.lock();
+        while queue.is_unpaced && queue.sent_bytes >= self.most_lead() as u64 {
+            self.has_room.wait(&mut queue);
+        }
+        let records_before = queue.records.len();
+        queue.sent.push((records_before, sent));
+        queue.sent_bytes += sent.bytes;
     }
 
     pub fn warnings(&self) -> Vec<InputWarning> {

@@ -89,11 +89,6 @@ impl InputTap {
     pub fn warnings(&self) -> Vec<InputWarning> {
         self.shared.warnings()
     }
-
-    /// News of the disk, in sentences for the operator.
-    pub fn take_notices(&self) -> Vec<String> {
-        std::mem::take(&mut self.shared.news.lock().notices)
-    }
 }
 
 struct Tapped<I> {

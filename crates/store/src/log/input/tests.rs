@@ -73,6 +73,28 @@ fn on_a_small_disk_a_pipe_with_no_pacing_stays_close_to_the_writer() {
 }
 
 #[test]
+fn so_does_its_log_but_that_of_live_input_never_waits() {
+    let shared = Arc::new(Shared { disk_bytes: Some(32 << 20), ..Shared::default() });
+    let session = Session { id: 0, input: 0, handling: TsHandling::Carry, log_segment: 0 };
+    let record = || {
+        let content = Content::Bytes { headers: None, bytes: vec![0; 188] };
+        Record { session, offset: 0, time: Duration::ZERO, content }
+    };
+    let (run, time) = Default::default();
+    let sent = Sent { run, is_followed: false, time, open_segment: 0, bytes: 1 << 18 };
+    shared.push(record(), true);
+    let of_log = shared.clone();
+    let log = thread::spawn(move || (0..40).for_each(|_| of_log.push_sent(sent)));
+    while shared.has_room.notify_all() == 0 {
+        assert!(!log.is_finished(), "it never waited");
+        thread::yield_now();
+    }
+    assert_eq!(shared.queue.lock().sent_bytes, 1 << 20);
+    shared.push(record(), false);
+    log.join().unwrap();
+}
+
+#[test]
 fn a_power_cut_at_any_place_costs_only_the_record_that_it_tore() {
     let first = tempfile::tempdir().unwrap();
     save(first.path(), 1);

@@ -10,7 +10,7 @@ use std::{io, iter, mem};
 use parking_lot::Mutex;
 use swarmcast_proto::{Epoch, TimeDelta};
 
-use super::queue::{Queue, Sent, Shared, WRITE_INTERVAL};
+use super::queue::{Notices, Queue, Sent, Shared, WRITE_INTERVAL};
 use super::record::{Content, Record, SentAs};
 use super::reserves::ReserveWriter;
 use super::{Cover, InputTap, open_segments, segments_of};
@@ -54,8 +54,6 @@ impl WriterThread {
             forecaster: Forecaster::new(Instant::now()),
             synced_at: Instant::now(),
             unsynced_bytes: 0,
-            uncovered_bytes: 0,
-            last_write_bytes: 0,
             deferred_bytes: 0,
         };
         (Self { shared, thread: vital::spawn(|| writer.run()), last_sent: None }, tap)
@@ -63,9 +61,11 @@ impl WriterThread {
 
     pub fn note(&mut self, sent: Sent) {
         self.last_sent = Some(sent);
-        let mut queue = self.shared.queue.lock();
-        let records_before = queue.records.len();
-        queue.sent.push((records_before, sent));
+        self.shared.push_sent(sent);
+    }
+
+    pub fn notices(&self) -> Notices {
+        Notices(self.shared.clone())
     }
 
     /// Returns once all that has come is durable. The log has no segment from `log_end` on.
@@ -99,10 +99,6 @@ struct Writer {
     synced_at: Instant,
     /// Of the input and the log together.
     unsynced_bytes: u64,
-    /// Of the log, those that have been taken from the queue and are in no cover yet.
-    uncovered_bytes: u64,
-    /// Those of its last write before them, which only the next write's cover takes in.
-    last_write_bytes: u64,
     /// Those that have been synced, and not yet counted against `--retain`.
     deferred_bytes: u64,
 }
@@ -138,7 +134,6 @@ impl Writer {
             }
             let last_sent = sent.last().map(|&(_, sent)| sent);
             self.open_log_segment = last_sent.map(|it| it.open_segment).or(self.open_log_segment);
-            self.uncovered_bytes = sent.iter().map(|(_, it)| it.bytes).sum();
             let mut sent = sent.into_iter().peekable();
             for (saved, record) in records.into_iter().enumerate() {
                 // The log is covered as a backlog is saved, so that trimming it makes room for the rest.
@@ -164,6 +159,7 @@ impl Writer {
             if is_closed || is_new_run || self.is_checkpoint_due() {
                 self.checkpoint();
             }
+            self.shared.has_room.notify_all();
             if is_closed {
                 return drop(reserves.map(JoinHandle::join));
             }
@@ -209,8 +205,7 @@ impl Writer {
     fn on_sent(&mut self, sent: Sent, keeps_log: bool) {
         let Sent { run, is_followed, time, open_segment, bytes } = sent;
         self.unsynced_bytes += bytes;
-        self.uncovered_bytes -= bytes;
-        self.last_write_bytes = bytes;
+        self.shared.queue.lock().sent_bytes -= bytes;
         let has_input = |it: &&mut Stretch| it.segments.next_number() > it.first_segment;
         let stretch = self.stretch.as_mut().filter(has_input).filter(|_| !is_followed);
         if keeps_log || stretch.is_none() {
@@ -269,8 +264,7 @@ impl Writer {
     fn take_written(&mut self) -> u64 {
         const MOST_DEFERRED_BYTES: u64 = 8_000_000;
         self.deferred_bytes += mem::take(&mut self.unsynced_bytes);
-        let queued: u64 = self.shared.queue.lock().sent.iter().map(|(_, it)| it.bytes).sum();
-        let waits = self.last_write_bytes + self.uncovered_bytes + queued > 2 * self.segment_bytes
+        let waits = self.shared.queue.lock().sent_bytes > 2 * self.segment_bytes
             && self.deferred_bytes < MOST_DEFERRED_BYTES;
         if waits { 0 } else { mem::take(&mut self.deferred_bytes) }
     }

@@ -213,6 +213,23 @@ fn the_log_deletes_nothing_by_itself() {
 }
 
 #[test]
+fn one_large_batch_is_trimmed_while_the_log_is_still_open() {
+    let data = Data::new();
+    let mut log = data.open(DEFAULT_RETENTION_BYTES);
+    let tap = log.save_input_within(data.space(None, None));
+    let reads = (1..41).map(|it| Ok(((), vec![it; PICTURE_BYTES])));
+    tap.save(reads, 0, TsHandling::Carry, false).for_each(drop);
+    log.record(&sign(&log, 1..41)).unwrap();
+    let deadline = SystemTime::now() + Duration::from_secs(60);
+    while data.log_files().len() > SHORT_LOG_SEGMENTS {
+        assert!(SystemTime::now() < deadline, "no cover has reached the batch");
+        std::thread::sleep(Duration::from_millis(10));
+        log.space.as_ref().unwrap().lock().trim_all();
+    }
+    assert_eq!(data.read().input, Vec::from_iter(1..41));
+}
+
+#[test]
 fn retention_spares_the_window_that_can_be_rewound_though_an_earlier_run_has_part_of_it() {
     let logged = |window| {
         let mut data = Data::new();

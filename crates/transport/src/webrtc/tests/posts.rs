@@ -164,6 +164,53 @@ fn a_parent_listens_until_its_next_announcement_and_replaces_each_card_that_is_d
 }
 
 #[test]
+fn a_queued_tab_listens_for_as_long_as_it_is_told_and_pairs_the_cards_that_it_has_shown() {
+    let wait = |ms| datagram(TrackerMessage::AwaitRoom(TimeDelta::millis(ms)));
+    let mut page = Page::new();
+    let asked = page.send(&[ask(12)]).unwrap();
+    let listening = page.reply(&asked, &[wait(7_500)]).unwrap();
+    assert_eq!((listening.hold.as_millis(), listening.numbers()), (7_500, vec![]));
+    assert!(page.wait(3_000).is_none());
+    let turn = [introduce(true, 0, tab(1)), response(Admitted, 0), wait(0)];
+    assert!(page.reply(&listening, &turn).is_none());
+    assert_eq!((page.paired, page.made), (vec![tab(1)], 12 + Deck::MAX_CARDS));
+}
+
+#[test]
+fn a_queued_tab_makes_its_cards_for_children_while_it_waits_unless_each_would_ask_for_stun() {
+    for (mapping, early) in [(Mapping::Kept, Deck::MAX_CARDS), (Mapping::Changed, 0)] {
+        let mut page = Page { is_rush: true, mapping: Some(mapping), ..Page::new() };
+        let asked = page.send(&[ask(12)]).unwrap();
+        let wait = datagram(TrackerMessage::AwaitRoom(TimeDelta::secs(7)));
+        let listening = page.reply(&asked, &[wait]).unwrap();
+        assert_eq!((page.made, listening.numbers()), (12 + early, vec![]));
+        page.send(&[announce(99)]).unwrap();
+        assert_eq!(page.made, 12 + Deck::MAX_CARDS);
+    }
+}
+
+#[test]
+fn an_announcement_that_is_repeated_during_a_brief_offer_is_dropped() {
+    let mut page = Page { is_rush: true, ..Page::new() };
+    let room = page.send(&[announce(40)]).unwrap();
+    assert!(page.send(&[announce(40)]).is_none());
+    let brief = datagram(TrackerMessage::BriefOffer(TimeDelta::millis(150)));
+    assert!(page.reply(&room, &[brief, response(AnnounceAck, 2)]).is_none());
+}
+
+#[test]
+fn a_request_that_is_repeated_while_its_reply_is_slow_goes_only_if_that_brought_no_parents() {
+    for (reply, goes) in [(vec![introduce(true, 0, tab(1))], false), (vec![], true)] {
+        let mut page = Page::new();
+        let first = page.send(&[time()]).unwrap();
+        page.reply(&first, &[]);
+        let slow = page.send(&[ask(12)]).unwrap();
+        assert!(page.wait(1_000).is_none() && page.send(&[ask(12)]).is_none());
+        assert_eq!(page.reply(&slow, &reply).is_some(), goes);
+    }
+}
+
+#[test]
 fn a_viewer_that_keeps_asking_uses_the_same_cards_and_says_whom_it_has() {
     let mut page = Page::new();
     let first = page.send(&[ask(3)]).unwrap();

@@ -64,7 +64,11 @@ impl Commands<'_> {
 
     fn swarmcast(&self, subcommand: &str) -> Command {
         let mut command = process::command(&self.context.setup.program);
-        command.args([subcommand, "--no-page"]);
+        command.arg(subcommand);
+        match &self.context.setup.player {
+            Some(player) => command.arg("--page").arg(player),
+            None => command.arg("--no-page"),
+        };
         command
     }
 

@@ -5,7 +5,6 @@
 
 mod commands;
 mod encoder;
-mod gateway;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,11 +15,11 @@ use std::process::Stdio;
 use anyhow::Result;
 use commands::Commands;
 use encoder::Encoder;
-use gateway::{Burst, Gateway};
 use rustix::process::{Pid, Signal, kill_process};
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::Instant;
 
 use super::Fallible;
+use super::gateway::{Burst, Gateway, POLL_INTERVAL};
 use super::program::{Notifications, Program, WorkerContext};
 use super::socket::EmulatedSocket;
 use crate::emulation::load::Usage;
@@ -31,8 +30,6 @@ use crate::observation::{OriginObservation, Stamped};
 use crate::process::Process;
 use crate::source::Source;
 
-/// A gateway sleeps rather than wait for a packet, since waking it would be charged to the server.
-const POLL_INTERVAL: TimeDelta = TimeDelta::millis(1);
 /// A gateway cannot read datagrams, and takes any that is this long for stream data.
 const LEAST_STREAM_BYTES: usize = 900;
 
