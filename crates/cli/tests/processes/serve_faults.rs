@@ -455,22 +455,51 @@ fn of_two_requests_that_race_to_add_one_name_only_one_does() {
     let pair = Pair::new(&rig, 74);
     let (a, b) = (pair.start("a"), pair.start("b"));
     [&a, &b].into_iter().for_each(|it| on_both(it, "PUT", "/api/streams/cup"));
-    let (mut names, mut races) = (0.., 0);
-    wait_until("ten races have been run while the servers were in touch", || {
-        let path = &format!("/api/streams/m{}", names.next().unwrap());
-        let answers = thread::scope(|scope| {
-            [(&a, "{}"), (&b, r#"{"tickets": true}"#)]
-                .map(|(server, body)| scope.spawn(move || server.call("PUT", path, body)))
-                .map(|it| it.join().unwrap())
+    let mut names = 0..;
+    for _ in 0..10 {
+        wait_until("a race has been run while the servers were in touch", || {
+            let path = &format!("/api/streams/m{}", names.next().unwrap());
+            let answers = at_once(path, [(&a, "PUT", "{}"), (&b, "PUT", r#"{"tickets": true}"#)]);
+            // A server that has had no answer in time gives the page a random ending.
+            let made = Vec::from_iter(answers.iter().filter(|(status, _)| *status == 201));
+            let were_in_touch = made.iter().all(|(_, it)| !text(&it["page"]).contains('-'));
+            assert!(!were_in_touch || made.len() == 1, "{answers:?}");
+            were_in_touch
         });
-        // A server that has had no answer in time gives the page a random ending.
-        let made = Vec::from_iter(answers.iter().filter(|(status, _)| *status == 201));
-        if made.iter().all(|(_, it)| !text(&it["page"]).contains('-')) {
-            assert_eq!(made.len(), 1, "{answers:?}");
-            races += 1;
-        }
-        races == 10
-    });
+    }
+}
+
+#[test]
+fn nor_do_two_matches_get_one_page_if_the_name_falls_free_during_the_race() {
+    let rig = Rig::new();
+    let pair = Pair::new(&rig, 86);
+    let (a, b) = (pair.start("a"), pair.start("b"));
+    [&a, &b].into_iter().for_each(|it| on_both(it, "PUT", "/api/streams/cup"));
+    for nth in 0..60 {
+        let path = &format!("/api/streams/m{nth}");
+        on_both(&a, "PUT", path);
+        let (paid, removal) = (r#"{"tickets": true}"#, "DELETE");
+        let answers = at_once(
+            path,
+            [(&a, removal, ""), (&b, removal, ""), (&a, "PUT", "{}"), (&b, "PUT", paid)],
+        );
+        let [.., (201, free), (201, paid)] = answers else { continue };
+        let is_listed = |it| a.call("GET", &path_of(it), "").0 == 200;
+        // A removal that came last may have taken the first of them.
+        let share_a_page = free["page"] == paid["page"] && is_listed(&free) && is_listed(&paid);
+        assert!(!share_a_page, "{free} {paid}");
+    }
+}
+
+fn at_once<const N: usize>(
+    path: &str,
+    calls: [(&Served, &str, &str); N],
+) -> [(u16, serde_json::Value); N] {
+    thread::scope(|scope| {
+        calls
+            .map(|(server, method, body)| scope.spawn(move || server.call(method, path, body)))
+            .map(|it| it.join().unwrap())
+    })
 }
 
 fn path_of(stream: &serde_json::Value) -> String {

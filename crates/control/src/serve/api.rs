@@ -20,6 +20,7 @@ use super::host::Host;
 use super::inputs::Inlet;
 use super::pair::{self, Pair};
 use super::requests::{self, Answer, Target, no_such_stream};
+use super::reservations::Reservation;
 use super::settings::Settings;
 use super::store::Store;
 use super::streams::{Stream, Streams};
@@ -63,7 +64,7 @@ struct Committed {
 fn too_late() -> ApiResponse {
     ApiResponse::error(
         503,
-        "this waited too long, and has changed nothing; see whether the server's disk has stalled",
+        "this waited too long, and has changed nothing; see whether a server was paused, or its disk has stalled",
     )
 }
 
@@ -150,11 +151,15 @@ impl Api {
     }
 
     /// It waits out a pause's backlog, so that the caller's next request is not taken for part of that.
-    fn on_arrival(&self) -> Arc<Catalogue> {
+    /// Returns the `caller` too, with the time that it may have spent in that pause counted.
+    fn on_arrival(&self, caller: &ApiCaller) -> (Arc<Catalogue>, ApiCaller) {
         let catalogue = self.look();
-        let backlog_end = self.arrivals.lock().held_until;
+        let arrivals = self.arrivals.lock();
+        let (backlog_end, waited) = (arrivals.held_until, arrivals.longest_wait(clock::now()));
+        drop(arrivals);
+        let caller = caller.having_waited(Duration::from_secs_f64(waited.as_secs_f64()));
         thread::sleep(clock::until(backlog_end));
-        catalogue
+        (catalogue, caller)
     }
 
     fn look(&self) -> Arc<Catalogue> {
@@ -194,7 +199,10 @@ impl Api {
             }
         };
         let came_early = self.pair.as_ref().is_some_and(|it| !it.has_caught_up());
-        let target = |name| Target::new(name, &self.on_arrival()).came_early(came_early);
+        let arrive = |name| {
+            let (catalogue, caller) = self.on_arrival(caller);
+            (Target::new(name, &catalogue).came_early(came_early), caller)
+        };
         match (&request.method[..], &path[..]) {
             ("DELETE", _) | ("POST", ["streams", _, "end"])
                 if !matches!(body.trim_ascii(), b"" | b"{}") =>
@@ -203,13 +211,18 @@ impl Api {
             }
             ("GET" | "HEAD", ["streams"]) => self.list(caller),
             ("GET" | "HEAD", ["streams", name]) => self.show(name, caller),
-            ("PUT", ["streams", name]) => self.put(
-                &target(name).look_up_name(|id| self.store.name_of_folder(id)),
-                body,
-                caller,
-            ),
-            ("POST", ["streams", name, "end"]) => self.end(&target(name), caller),
-            ("DELETE", ["streams", name]) => self.remove(&target(name), removal, caller),
+            ("PUT", ["streams", name]) => {
+                let (target, caller) = arrive(name);
+                self.put(&target.look_up_name(|id| self.store.name_of_folder(id)), body, &caller)
+            }
+            ("POST", ["streams", name, "end"]) => {
+                let (target, caller) = arrive(name);
+                self.end(&target, &caller)
+            }
+            ("DELETE", ["streams", name]) => {
+                let (target, caller) = arrive(name);
+                self.remove(&target, removal, &caller)
+            }
             ("POST", ["tickets"]) => self.sell(body),
             ("POST", ["carry-on"]) => {
                 let refused = |error| ApiResponse::error(409, format!("{error:#}"));
@@ -324,7 +337,7 @@ impl Api {
     }
 
     fn list(&self, caller: &ApiCaller) -> Answer {
-        let before = self.on_arrival();
+        let (before, _) = self.on_arrival(caller);
         let on_standby = self.pair.as_ref().map(|pair| pair.refresh().is_some());
         let (host, streams) = (self.host()?, self.streams(caller)?);
         let mut all = Vec::from_iter(streams.listed());
@@ -352,6 +365,20 @@ impl Api {
         let renditions = settings.renditions().map_err(bad)?;
         Ingest::builder(renditions, Waker::noop().clone())
             .map_err(|error| bad(format!("ladder: {error}")))?;
+        loop {
+            if let Some(answer) = self.try_to_put(target, settings.clone(), caller)? {
+                return Ok(answer);
+            }
+        }
+    }
+
+    /// Returns `None` if the name fell free while the other server may be adding it.
+    fn try_to_put(
+        &self,
+        target: &Target,
+        settings: Settings,
+        caller: &ApiCaller,
+    ) -> Answer<Option<ApiResponse>> {
         let reservation = self.pair.as_ref().map(|pair| pair.reserve(target.name, caller));
         let (host, is_full) = (self.host()?, !self.streams(caller)?.has_room());
         if is_full && self.store.read().listed_as(target.name).is_empty() {
@@ -361,11 +388,16 @@ impl Api {
             ));
         }
         let side = self.pair.as_ref().is_some_and(|it| it.is_standby).into();
-        let is_alone = matches!(reservation, Some(None));
+        let is_alone = matches!(reservation, Some(Reservation::Alone));
         let author = Author { side, unix_ms: clock::wall().as_millis() as u64, is_alone };
+        let mut fell_free = false;
         let change = self.commit(caller, |catalogue| {
             let (id, status) = requests::put(catalogue, target, settings, author)?;
             let record = &catalogue.streams[&id];
+            if status == 201 && matches!(reservation, Some(Reservation::Contested)) {
+                fell_free = true;
+                return Err(too_late());
+            }
             if status == 201
                 && !record.settings.tickets
                 && self.store.folder_for(&id, record).is_paid()
@@ -374,11 +406,15 @@ impl Api {
                 return Err(ApiResponse::error(409, why));
             }
             Ok((id, status))
-        })?;
+        });
+        if fell_free {
+            return Ok(None);
+        }
+        let change = change?;
         if change.status == 201 {
             self.arrivals.lock().note_added(&change.id, &change.record);
         }
-        Ok(self.confirm_stream(host, &change, caller))
+        Ok(Some(self.confirm_stream(host, &change, caller)))
     }
 
     fn end(&self, target: &Target, caller: &ApiCaller) -> Answer {

@@ -42,6 +42,11 @@ impl Arrivals {
         self.catalogue.clone()
     }
 
+    /// How long a request that is read `now` may have waited to be read. Look first.
+    pub fn longest_wait(&self, now: Instant) -> TimeDelta {
+        if now < self.held_until { now - self.paused_at } else { TimeDelta::ZERO }
+    }
+
     /// Whether a pause has just ended, in which the other server may have changed something.
     pub fn is_behind(&self, now: Instant) -> bool {
         now - self.looked > PAUSE || now < self.held_until && self.caught_up_for != self.held_until
@@ -71,6 +76,17 @@ mod tests {
         };
         assert_eq!(known(&[100]), [1]);
         assert_eq!(known(&[9_000, 9_500, 10_000, 10_500, 11_000]), [0, 0, 0, 0, 1]);
+    }
+
+    #[test]
+    fn a_request_that_is_read_just_after_a_pause_dates_from_its_start() {
+        let at = |ms| Instant::ZERO + TimeDelta::millis(ms);
+        let mut arrivals = Arrivals::new(at(0), Arc::default());
+        let waits = [100, 30_100, 30_600, 31_100, 31_600, 32_100].map(|ms| {
+            arrivals.look(at(ms), Arc::default());
+            arrivals.longest_wait(at(ms))
+        });
+        assert_eq!(waits, [0, 30_000, 30_500, 31_000, 31_500, 0].map(TimeDelta::millis));
     }
 
     #[test]

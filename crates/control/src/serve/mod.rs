@@ -26,6 +26,7 @@ mod pages;
 mod pair;
 mod removed_bills;
 mod requests;
+mod reservations;
 mod room;
 mod settings;
 mod state;

@@ -184,7 +184,6 @@ impl Model {
             assert!(is_by_id || record.stage < Stage::Deleted, "{name} deleted a recording");
             match before.streams.contains_key(id) {
                 false => assert!(self.paths.insert(id.name.clone()), "{id} has another's path"),
-                true if stage == Stage::Open && meant.is_empty() => {}
                 true => assert!(is_by_id || meant.contains(id), "{name} did not mean {id}"),
             }
         }

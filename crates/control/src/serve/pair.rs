@@ -2,9 +2,8 @@
 //! All that they share at first is the API's token, so one with an empty disk can catch up. See journal 1231.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +18,7 @@ use swarmcast_store::Seal;
 use super::catalogue::Catalogue;
 use super::challenge::{Challenge, Challenger};
 use super::inputs::Inlet;
+use super::reservations::{Reservation, Reservations, Standing};
 use super::store::Store;
 use crate::directory::Line;
 use crate::survivor::SurvivorCopy;
@@ -30,8 +30,6 @@ const API_TIMEOUT: Duration = Duration::from_secs(3);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(24);
 /// After this long unheard, the other server is taken to be gone.
 const SILENCE: TimeDelta = TimeDelta::secs(2);
-/// How often a server asks whether the other is still adding a stream.
-const ADDING_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 struct Message {
@@ -50,9 +48,6 @@ struct Message {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     call_again: bool,
 }
-
-/// While it is held, the other server adds no stream of this name.
-pub type Reservation = Arc<str>;
 
 /// What is known of the other server.
 #[derive(Clone, Default)]
@@ -87,7 +82,7 @@ pub struct Pair {
     challenger: Mutex<Challenger>,
     /// The last that the other server gave us.
     challenge: Mutex<Option<Challenge>>,
-    adding: Mutex<Vec<(Weak<str>, ApiCaller)>>,
+    adding: Reservations,
     inlets: Vec<Inlet>,
     wanted: Mutex<BTreeSet<String>>,
     has_news: Condvar,
@@ -212,20 +207,14 @@ impl Pair {
     }
 
     /// The same, before a stream is added under this `name`, so that both servers do not add one.
-    /// It is `None` if the other does not answer.
-    pub fn reserve(&self, name: &str, caller: &ApiCaller) -> Option<Reservation> {
-        loop {
-            let reservation = Reservation::from(name);
-            self.adding.lock().push((Arc::downgrade(&reservation), caller.clone()));
-            let is_contested = self.refresh()?.iter().any(|it| it == name)
-                && self.store.read().listed_as(name).is_empty();
-            if !is_contested || !caller.is_waiting() {
-                return Some(reservation);
-            }
-            // The standby gives way.
-            let _held = Some(reservation).filter(|_| !self.is_standby);
-            thread::sleep(ADDING_PAUSE);
-        }
+    pub fn reserve(&self, name: &str, caller: &ApiCaller) -> Reservation {
+        self.adding.reserve(name, caller, self.is_standby, || {
+            let is_contested = self.refresh()?.iter().any(|it| it == name);
+            Some(Standing {
+                is_contested,
+                is_listed: !self.store.read().listed_as(name).is_empty(),
+            })
+        })
     }
 
     /// What both servers have, if the other answers and has something else. It waits for no disk.
@@ -352,7 +341,7 @@ impl Pair {
         sends_all: impl FnOnce(&str) -> bool,
     ) -> Message {
         // In this order, a stream that is being added is in one or the other.
-        let adding = self.names_being_added();
+        let adding = self.adding.names();
         let catalogue = self.store.saved();
         let digest = catalogue.digest();
         let catalogue = sends_all(&digest).then(|| Catalogue::clone(&catalogue));
@@ -365,12 +354,6 @@ impl Pair {
             wanted: self.wanted.lock().clone(),
             inlets: self.inlets.clone(),
         }
-    }
-
-    fn names_being_added(&self) -> Vec<String> {
-        let mut adding = self.adding.lock();
-        adding.retain(|(name, caller)| name.strong_count() > 0 && caller.is_waiting());
-        adding.iter().filter_map(|(name, _)| Some(name.upgrade()?.to_string())).collect()
     }
 
     fn open(&self, sealed: &[u8], context: &[u8]) -> Option<Message> {

@@ -83,9 +83,13 @@ pub fn put(
     author: Author,
 ) -> Answer<(StreamId, u16)> {
     let name = target.name;
-    // One that meant no stream may be the repeat of a request that has added one meanwhile.
-    let mut listed =
-        if target.was_listed { target.listed(catalogue)? } else { catalogue.listed_as(name) };
+    let mut listed = match (target.listed(catalogue), catalogue.listed_as(name).pop()) {
+        // One that meant no stream may be the repeat of a request that has added one meanwhile.
+        (Err(_), Some(id)) if !target.was_listed && catalogue.streams[&id].settings == settings => {
+            return Ok((id, 200));
+        }
+        (listed, _) => listed?,
+    };
     let (id, status) = match listed.pop() {
         Some(id) => (id, 200),
         None => (add(catalogue, target, author.is_alone)?, 201),

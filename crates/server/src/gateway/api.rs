@@ -67,6 +67,12 @@ impl ApiCaller {
         Self { connection: Arc::downgrade(connection), deadline: Instant::now() + Self::PATIENCE }
     }
 
+    /// The same caller, if it has been waiting for this long by now.
+    pub fn having_waited(&self, waited: Duration) -> Self {
+        let deadline = Instant::now() + Self::PATIENCE.saturating_sub(waited);
+        Self { deadline: deadline.min(self.deadline), ..self.clone() }
+    }
+
     /// Whether it has neither hung up nor waited too long.
     pub fn is_waiting(&self) -> bool {
         self.connection.strong_count() > 0 && Instant::now() < self.deadline
