@@ -1,8 +1,7 @@
 """The copy between two origins takes a busy scene's seeding, so apps fall 7 s behind and skip when a relay is slow.
 
-The servers and the stream are those of the audit's `ailing`: a cap of 14 Mbit/s, an edge, a relay, and scenes of 0.6 and
-3 Mbit/s. The relay's uplink is slow for 12 s of each busy scene. The control is the same with no standby.
-"""
+The servers and the stream are those of the audit's `ailing`: a cap of 14 Mbit/s, an edge, a relay, and scenes of 0.6
+and 3 Mbit/s. The relay's uplink is slow for 12 s of each busy scene. The control is the same with no standby. """
 
 import sys
 

@@ -1,4 +1,5 @@
-"""The origin's uplink falls to a half or a fifth of its cap, and much of the crowd has no picture beside an idle standby.
+"""The origin's uplink falls to a half or a fifth of its cap, and much of the crowd has no picture beside an idle
+standby.
 
 The crowd uploads less than it watches, so it relies on two thirds of the cap. In the control the uplink falls further,
 to one copy of the stream. The standby then takes over, and nobody loses a picture.
@@ -25,5 +26,6 @@ if control < 0.99 or min(share(it, 12, 19) for it in results) < 0.99:
     sandbox.failed(f"apps lost pictures before the fault, or played only {control:.1%} in the control")
 sandbox.verdict(
     min(half, fifth) < 0.95,
-    f"from 15 s into the fault, apps played {half:.0%} at half of the cap, {fifth:.0%} at a fifth, and {control:.0%} at one copy",
+    f"from 15 s into the fault, apps played {half:.0%} at half of the cap, {fifth:.0%} at a fifth, and {control:.0%} at"
+    " one copy",
 )

@@ -1,8 +1,8 @@
-"""If the origin's feed has a hole, and the standby starts within it, `export` puts later pictures first and then repeats
-them (P132, P433, P411, P6016).
+"""If the origin's feed has a hole, and the standby starts within it, `export` puts later pictures first and then
+repeats them (P132, P433, P411, P6016).
 
-One encoder feeds both. The origin's copy of the feed loses 3 s. The standby is restarted then, or in the control 8 s earlier.
-"""
+One encoder feeds both. The origin's copy of the feed loses 3 s. The standby is restarted then, or in the control 8 s
+earlier. """
 
 import re
 import subprocess as sp

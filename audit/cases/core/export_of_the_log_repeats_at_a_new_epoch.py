@@ -1,9 +1,8 @@
-"""Where a new epoch begins before the last one stops, `export --rendition 0` has those pictures twice, and says only that
-there is a break (P132, P6015).
+"""Where a new epoch begins before the last one stops, `export --rendition 0` has those pictures twice, and says only
+that there is a break (P132, P6015).
 
-One encoder feeds both. The origin is restarted, and the standby takes over. That much is the control. The standby's packets
-are then lost for 5 s, so the origin begins a new epoch.
-"""
+One encoder feeds both. The origin is restarted, and the standby takes over. That much is the control. The standby's
+packets are then lost for 5 s, so the origin begins a new epoch. """
 
 import re
 import subprocess as sp

@@ -24,6 +24,7 @@ def run(is_fault):
 
 control, fault = both(run, 150)
 print(
-    f"The picture stood still for {control:.1f} s in the control, and {fault:.1f} s after an old hiccup. 1.5 s are allowed."
+    f"The picture stood still for {control:.1f} s in the control, and {fault:.1f} s after an old hiccup. 1.5 s are"
+    " allowed."
 )
 sys.exit(2 if control > 2 else int(fault > 2))

@@ -1,9 +1,8 @@
 """An origin whose feed is the later, and that restarts while it cannot hear the other, makes apps that have just joined
 play seconds of video again (P2, P10, P405, P5973).
 
-One encoder feeds both, and reaches the origin 4 s after the standby. The origin is killed, the standby takes over, and the
-origin is started again. The link between the two is then down for 8 s. In the control that link stays up.
-"""
+One encoder feeds both, and reaches the origin 4 s after the standby. The origin is killed, the standby takes over, and
+the origin is started again. The link between the two is then down for 8 s. In the control that link stays up."""
 
 import sys
 from _sides import TRY, both
@@ -23,15 +22,16 @@ def run(is_fault):
     c.join(late, 34, 2.4)
     c.until(50)
     r = load(c.finish())
-    assert sum(any(it[0] < 38 for it in life.out) for life in r.lives if life.node.group == "late") >= 2, (
-        "nobody had joined"
-    )
+    assert (
+        sum(any(it[0] < 38 for it in life.out) for life in r.lives if life.node.group == "late") >= 2
+    ), "nobody had joined"
     return [(name, before - frame + 1) for _, name, frame, before in repeats(r)]
 
 
 control, *faults = both(run, 110, tries=3)
 print("Apps that went back, and by how many pictures:", faults)
 print(
-    f"Of 9 apps, {len(control)} went back in the control, and {[len(it) for it in faults]} in three tries with the fault."
+    f"Of 9 apps, {len(control)} went back in the control, and {[len(it) for it in faults]} in three tries with the"
+    " fault."
 )
 sys.exit(2 if control else int(any(faults)))

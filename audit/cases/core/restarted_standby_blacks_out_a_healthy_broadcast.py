@@ -1,4 +1,5 @@
-"""A standby that starts while it cannot hear a healthy origin stops every viewer's picture for 30 s (P3, P46, P488, P410).
+"""A standby that starts while it cannot hear a healthy origin stops every viewer's picture for 30 s (P3, P46, P488,
+P410).
 
 One encoder feeds both. The link between the origins is down for 4 s, and every viewer can reach both throughout.
 The standby is restarted in those seconds. The control has the same outage and the same restart, 8 s apart.

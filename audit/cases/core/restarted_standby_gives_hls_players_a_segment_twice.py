@@ -1,5 +1,5 @@
-"""A standby whose feed is later than the origin's, and that starts after the origin has died, gives HLS players video that
-they have had (P10, P281, P409, P5973).
+"""A standby whose feed is later than the origin's, and that starts after the origin has died, gives HLS players video
+that they have had (P10, P281, P409, P5973).
 
 One encoder feeds both, and reaches the standby 6 s later. In the control the standby is restarted 10 s sooner.
 The player is _hls_player.py, which like any other asks only for numbers that it has not had.

@@ -1,9 +1,8 @@
-"""After a broadcast with no fault, the origin that leaves last says that the folders may lack some of the recording, though
-both are whole (P5908).
+"""After a broadcast with no fault, the origin that leaves last says that the folders may lack some of the recording,
+though both are whole (P5908).
 
-It takes only that the origin stays a few seconds longer than the standby, as it does to tell those in the queue of the end.
-The control has nobody in the queue.
-"""
+It takes only that the origin stays a few seconds longer than the standby, as it does to tell those in the queue of the
+end. The control has nobody in the queue. """
 
 import subprocess as sp
 import sys

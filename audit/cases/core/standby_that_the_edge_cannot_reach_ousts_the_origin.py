@@ -1,8 +1,8 @@
-"""The standby loses its link to the site that has the origin and the edge, and takes the lead. All who watch by the edge
-then have no picture for as long as that lasts (P46, P52, P54, P488, P400).
+"""The standby loses its link to the site that has the origin and the edge, and takes the lead. All who watch by the
+edge then have no picture for as long as that lasts (P46, P52, P54, P488, P400).
 
-The origin and the edge are healthy, and reach each other and every viewer. The control cuts the standby from the origin only.
-"""
+The origin and the edge are healthy, and reach each other and every viewer. The control cuts the standby from the origin
+only. """
 
 import sys
 from _sides import both

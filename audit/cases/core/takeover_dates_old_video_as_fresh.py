@@ -1,8 +1,8 @@
 """A standby whose feed is ahead of the origin's dates its backlog by the origin's last generation. Apps then report too
 little delay, and play video that reached the standby over 8 s before (P2, P9, P12).
 
-One encoder feeds both, and reaches the origin 4 s after the standby. The origin is killed. In the control the feeds are level.
-"""
+One encoder feeds both, and reaches the origin 4 s after the standby. The origin is killed. In the control the feeds are
+level."""
 
 import sys
 from _sides import both
@@ -35,6 +35,7 @@ def run(is_fault):
 control, fault = both(run, 100)
 for name, (error, age) in [("Level feeds", control), ("The standby's 4 s ahead", fault)]:
     print(
-        f"{name}: the delay was reported up to {max(0, error):.1f} s too low, and the oldest video played was {age:.1f} s old."
+        f"{name}: the delay was reported up to {max(0, error):.1f} s too low, and the oldest video played was {age:.1f}"
+        " s old."
     )
 sys.exit(2 if control[0] > 0.3 or control[1] > 8 else int(fault[0] > 0.3 or fault[1] > 8))

@@ -1,9 +1,9 @@
-"""An origin whose log is far behind begins a new epoch, and lists the last video of that log as its first new segment. HLS
-players that have had it, and all that followed, get it again (P10, P281, P405, P5914).
+"""An origin whose log is far behind begins a new epoch, and lists the last video of that log as its first new segment.
+HLS players that have had it, and all that followed, get it again (P10, P281, P405, P5914).
 
-One encoder feeds both, with no lag. The origin's disk hangs for 35 s, and the standby takes over. That much is the control.
-The standby is killed before that disk recovers. The player is _hls_player.py, which asks only for numbers that it has not had.
-"""
+One encoder feeds both, with no lag. The origin's disk hangs for 35 s, and the standby takes over. That much is the
+control. The standby is killed before that disk recovers. The player is _hls_player.py, which asks only for numbers that
+it has not had. """
 
 import sys
 from _sides import TRY, both

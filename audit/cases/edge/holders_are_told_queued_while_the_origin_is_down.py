@@ -1,8 +1,7 @@
 """With a separate tracker, apps on a roomy edge say that they are queued for as long as the origin is down (P17).
 
-Ten apps with no peers watch a paid stream. Nobody waits, and the budget has room for twice as many. The origin is killed at
-25 s. What each app says is read 20 s later. The control has no separate tracker.
-"""
+Ten apps with no peers watch a paid stream. Nobody waits, and the budget has room for twice as many. The origin is
+killed at 25 s. What each app says is read 20 s later. The control has no separate tracker."""
 
 import sys
 
@@ -19,6 +18,7 @@ states = [c.said(it).splitlines()[-1].split(":")[0] for it in apps]
 watching = playing(load(c.finish()), 25)
 queued = states.count("queued")
 print(
-    f"{sys.argv[2]}: they say {sorted(set(states))}. Of {len(watching)} who were watching, {queued} say that they are queued"
+    f"{sys.argv[2]}: they say {sorted(set(states))}. Of {len(watching)} who were watching, {queued} say that they are"
+    " queued"
 )
 sys.exit(2 if len(watching) < len(apps) else int(queued > 0))

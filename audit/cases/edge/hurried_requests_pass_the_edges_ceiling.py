@@ -2,9 +2,9 @@
 draws well over the budget (P190, P6058).
 
 A paid stream of 9 Mbit/s has a budget of 100 Mbit/s. One ticket is used seven times from one address, which gives seven
-permits. Each uses up its burst, and then asks for one cached object for 12 s: 20 times a second in the control, and then
-as fast as nginx answers. Only the bytes of answers with video are counted, by nginx's own log. All traffic is on a sealed loopback.
-"""
+permits. Each uses up its burst, and then asks for one cached object for 12 s: 20 times a second in the control, and
+then as fast as nginx answers. Only the bytes of answers with video are counted, by nginx's own log. All traffic is on a
+sealed loopback. """
 
 import contextlib
 import os

@@ -1,8 +1,7 @@
 """With a separate tracker, the queue takes the places on the edge while a lone origin is down (P37, P511, P4).
 
-Twenty apps with no peers want a paid stream, and about seven wait. The origin is killed at 35 s, and is back 45 s later.
-The control has the same outage, and no separate tracker.
-"""
+Twenty apps with no peers want a paid stream, and about seven wait. The origin is killed at 35 s, and is back 45 s
+later. The control has the same outage, and no separate tracker."""
 
 import sys
 
@@ -20,6 +19,7 @@ c.until(END_S)
 r = load(c.finish())
 before, after = playing(r, DEATH_S), playing(r, END_S, 5)
 print(
-    f"{sys.argv[2]}: {len(after - before)} left the queue. Of {len(before)} who were watching, {len(before - after)} lost their places"
+    f"{sys.argv[2]}: {len(after - before)} left the queue. Of {len(before)} who were watching, {len(before - after)}"
+    " lost their places"
 )
 sys.exit(2 if not 8 <= len(before) < len(apps) else int(bool(before - after)))

@@ -39,14 +39,16 @@ class Host:
         sh(
             "ip -batch -",
             f"""netns add h{number}
-            link add {port} address 02:00:00:00:00:01 type veth peer name eth0 address 02:00:00:00:00:02 gso_max_segs 1 netns h{number}
+            link add {port} address 02:00:00:00:00:01 type veth \
+                peer name eth0 address 02:00:00:00:00:02 gso_max_segs 1 netns h{number}
             address add 198.18.{number}.1/24 dev {port}\nlink set {port} up
             neighbour add {self.ip} lladdr 02:00:00:00:00:02 dev {port} nud permanent\n""",
         )
         self.sh(
             "ip -batch -",
             f"""link set lo up\naddress add {self.ip}/24 dev eth0\nlink set eth0 up
-            neighbour add 198.18.{number}.1 lladdr 02:00:00:00:00:01 dev eth0 nud permanent\nroute add default via 198.18.{number}.1\n""",
+            neighbour add 198.18.{number}.1 lladdr 02:00:00:00:00:01 dev eth0 nud permanent
+            route add default via 198.18.{number}.1\n""",
         )
         if up:
             self.sh(f"tc qdisc replace dev eth0 root tbf rate {up}kbit burst {max(4, up // 2000)}k latency 200ms")
@@ -96,12 +98,17 @@ class Rig(sandbox.Sandbox):
             )
             sp.run(["chrt", "--rr", "--pid", "1", str(self.line.pid)], stderr=sp.DEVNULL)
             sandbox.wait_for(lambda: os.path.exists("/proc/sys/net/ipv4/conf/far"), 5)
-            sh("""echo 0 > /proc/sys/net/ipv4/conf/far/rp_filter; ip link set far txqueuelen 10000 up; ip route add default dev far table 10
-                ip rule add pref 10 iif far lookup main; ip rule add pref 11 iif lo lookup main; ip rule add pref 20 lookup 10""")
+            sh(
+                """echo 0 > /proc/sys/net/ipv4/conf/far/rp_filter; ip link set far txqueuelen 10000 up
+                ip route add default dev far table 10
+                ip rule add pref 10 iif far lookup main; ip rule add pref 11 iif lo lookup main
+                ip rule add pref 20 lookup 10"""
+            )
         sh(
             "nft -f -",
             f"""table ip net {{ set cut {{ type ipv4_addr; }}
-            chain pass {{ type filter hook forward priority 0; meta l4proto icmp drop; ip saddr @cut drop; ip daddr @cut drop
+            chain pass {{ type filter hook forward priority 0; meta l4proto icmp drop
+            ip saddr @cut drop; ip daddr @cut drop
             {f"iifname != far numgen random mod 100 < {loss} drop;" if loss else ""} }}; }}""",
         )
         threading.Thread(target=self.listen, daemon=True).start()
@@ -318,7 +325,8 @@ def costs(process):
 
 
 def side_by_side(*cases):
-    """Runs this script once for each case, all at once. In such a run it returns its case, and otherwise what each printed last."""
+    """Runs this script once for each case, all at once. In such a run it returns its case, and otherwise what each
+    printed last."""
     if "CASE" in os.environ:
         return os.environ["CASE"]
     jobs = {

@@ -1,5 +1,5 @@
-"""On machines that stall now and then, an origin that takes over copies next to nothing for over 10 s. If its machine is
-then lost, so is what it broadcast in that time, though the cap has room for the copy many times over.
+"""On machines that stall now and then, an origin that takes over copies next to nothing for over 10 s. If its machine
+is then lost, so is what it broadcast in that time, though the cap has room for the copy many times over.
 
 Each origin is stopped for a quarter of the time, for under a second at once. The leader is lost when the other's log is
 6 s behind, or else after two minutes. Control: no stalls, one takeover, and the new leader is lost 7 s later.
@@ -40,17 +40,16 @@ if isinstance(results, str):
         data = open(name, "rb").read()
         kept.update(number(data[at : at + 188]) for at in range(0, len(data) - 187, 188))
     played = {n for it in viewers for _, first, end in it.runs for n in range(first, min(end, rig.packet_at(lost_at)))}
-    report(
-        {
-            "lost": len(played - kept) * 188 / (rig.kbit * 125),
-            "at": lost_at,
-            "is void": rig.lag > 1 or not kept or not played or bool(rig.wrongs()),
-        }
-    )
+    report({
+        "lost": len(played - kept) * 188 / (rig.kbit * 125),
+        "at": lost_at,
+        "is void": rig.lag > 1 or not kept or not played or bool(rig.wrongs()),
+    })
 
 for name, it in results.items():
     print(
-        f"{name}: the leader was lost at {it['at']:.0f} s, and the other's log lacks {it['lost']:.1f} s that viewers had played"
+        f"{name}: the leader was lost at {it['at']:.0f} s, and the other's log lacks {it['lost']:.1f} s that viewers"
+        " had played"
     )
 if results["calm"]["lost"] > 1.5 or any(it["is void"] for it in results.values()):
     sandbox.failed("the control lost video, or the machine was too busy")

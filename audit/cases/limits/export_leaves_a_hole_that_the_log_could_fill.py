@@ -1,12 +1,12 @@
 """A disk that stalls for longer than the origin can hold its input leaves one hole in the saved input, and another,
-earlier, in the log. The folder so has every picture. But `export` leaves out those that only the log has, and exits with 0.
+earlier, in the log. The folder so has every picture. But `export` leaves out those that only the log has, and exits
+with 0.
 
 The feed is 40 Mbit/s, and syncs hang for 36 s. Control: they hang for 10 s.
 """
 
 import glob
 import os
-import subprocess as sp
 import sys
 import time
 
@@ -20,8 +20,12 @@ if isinstance(results, str):
     box = sandbox.Sandbox(sys.argv[1], in_memory=True)
     sh(f"mount -o remount,size=4g {box.folder}")
     sh(f"cc -O2 -DSHIM -shared -fPIC -o {box.path('shim.so')} audit/promises/check_promises/helper.c")
-    sh(f"""ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=90:allf=t -f lavfi -i sine -t {SECONDS} -threads 2 -c:v libx264 \\
-        -preset ultrafast -tune zerolatency -pix_fmt yuv420p -b:v 40M -maxrate 40M -bufsize 20M -g 50 -sc_threshold 0 -c:a aac {box.path("feed.ts")}""")
+    sh(
+        f"""ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=90:allf=t -f lavfi -i sine \
+        -t {SECONDS} -threads 2 -c:v libx264 \\
+        -preset ultrafast -tune zerolatency -pix_fmt yuv420p -b:v 40M -maxrate 40M -bufsize 20M \
+        -g 50 -sc_threshold 0 -c:a aac {box.path("feed.ts")}"""
+    )
     shim = {"LD_PRELOAD": box.path("shim.so"), "SHIM_AT": box.path("disk")}
     origin, _ = box.origin("a", "--listen", "127.0.0.1:7350", "--cap", "300Mbit", env=shim)
     encoder = box.spawn("encoder", "ffmpeg -v error -re -i feed.ts -c copy -f mpegts -".split(), stdout=origin.stdin)
@@ -55,7 +59,8 @@ for stall, exports in results.items():
     for name, it in exports.items():
         where = f" between {it['lacks'][0] / 25:.0f} and {it['lacks'][-1] / 25:.0f} s" if it["lacks"] else ""
         print(
-            f"a stall of {stall} s, the {name} export: lacks {len(it['lacks']) / 25:.1f} s{where}, exits with {it['status']}, and says: {it['said']}"
+            f"a stall of {stall} s, the {name} export: lacks {len(it['lacks']) / 25:.1f} s{where}, exits with"
+            f" {it['status']}, and says: {it['said']}"
         )
 if any(len(it["lacks"]) > 2 or it["status"] for it in results["10"].values()):
     sandbox.failed("the control's exports are not whole")

@@ -18,8 +18,11 @@ results = side_by_side("left alone", "starved")
 if isinstance(results, str):
     sandbox.seal()
     box = sandbox.Sandbox(sys.argv[1], in_memory=True)
-    sh(f"""ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25 -f lavfi -i sine -t 40 -c:v libx264 -preset ultrafast -tune zerolatency \\
-        -pix_fmt yuv420p -b:v 2M -g 50 -sc_threshold 0 -c:a aac {box.path("feed.ts")}""")
+    sh(
+        f"""ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25 -f lavfi -i sine -t 40 \
+        -c:v libx264 -preset ultrafast -tune zerolatency \\
+        -pix_fmt yuv420p -b:v 2M -g 50 -sc_threshold 0 -c:a aac {box.path("feed.ts")}"""
+    )
     origin, _ = box.origin("a", "--listen", "127.0.0.1:7350", "--cap", "30Mbit", "--ladder", "360p:1Mbit,180p:400kbit")
     encoder = box.spawn("encoder", "ffmpeg -v error -re -i feed.ts -c copy -f mpegts -".split(), stdout=origin.stdin)
     origin.stdin.close()

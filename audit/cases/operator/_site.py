@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(1, os.path.abspath("audit/cases/operations"))
-from rig import (
+from rig import (  # noqa: F401
     BINARY,
     BOX,
     WORK,
@@ -27,7 +27,7 @@ from rig import (
     stop,
     verdict,
     wait_for,
-)  # noqa
+)
 
 ADDRESSES = {name: f"12.0.0.{nth}" for nth, name in enumerate(["live", "standby", "edge", "tracker", "spare"], 1)}
 DATA = "/var/lib/swarmcast"
@@ -50,7 +50,8 @@ def boot(name):
     sh(f"ip link add {name} up master lan type veth peer name eth0 netns {holder.pid}")
     at(
         name,
-        f"ip link set lo up; ip link set eth0 up; ip addr add {ADDRESSES[name]}/24 dev eth0; ip route add default via 12.0.0.254",
+        f"ip link set lo up; ip link set eth0 up; ip addr add {ADDRESSES[name]}/24 dev eth0; ip route add default via"
+        " 12.0.0.254",
     )
 
 
@@ -68,7 +69,8 @@ def set_up(*machines, size="320x180", seconds=200):
     names(ca="11.9.0.1", **ADDRESSES)
     Pebble()
     sh(
-        f"mkdir bin && cp {BINARY} bin/swarmcast && cp -r {os.path.abspath('deploy')} deploy && cp -rL {os.path.abspath('web/dist')} page && chmod -R a+rX ."
+        f"mkdir bin && cp {BINARY} bin/swarmcast && cp -r {os.path.abspath('deploy')} deploy && cp -rL"
+        f" {os.path.abspath('web/dist')} page && chmod -R a+rX ."
     )
     for program in ["ssh", "systemctl", "certbot", "apt-get"]:
         os.symlink(Path(__file__).resolve().with_name("_stand_ins.sh"), path(f"bin/{program}"))
@@ -80,8 +82,8 @@ def set_up(*machines, size="320x180", seconds=200):
     )
     sh("ip link add lan up type bridge && ip addr add 12.0.0.254/24 dev lan")
     sh(
-        f"ffmpeg -v error -f lavfi -i testsrc2=size={size}:rate=25 -f lavfi -i anoisesrc=a=0.1:r=48000 -t {seconds} -preset ultrafast -g 50"
-        " -b:v 400k -b:a 48k -pix_fmt yuv420p clip.mp4"
+        f"ffmpeg -v error -f lavfi -i testsrc2=size={size}:rate=25 -f lavfi -i anoisesrc=a=0.1:r=48000 -t {seconds}"
+        " -preset ultrafast -g 50 -b:v 400k -b:a 48k -pix_fmt yuv420p clip.mp4"
     )
     for machine in machines:
         boot(machine)
@@ -193,7 +195,8 @@ def wipe(*machines):
 def seller(name):
     """A site's own key, as in docs/broadcaster/tickets.md. Returns the line for the config file."""
     sh(
-        f"openssl genpkey -algorithm ed25519 -out {name}.key && openssl pkey -in {name}.key -pubout -out {name}.pem && chmod a+r {name}.pem"
+        f"openssl genpkey -algorithm ed25519 -out {name}.key && openssl pkey -in {name}.key -pubout -out {name}.pem &&"
+        f" chmod a+r {name}.pem"
     )
     return f'ticket-issuer = ["{path(name)}.pem"]'
 

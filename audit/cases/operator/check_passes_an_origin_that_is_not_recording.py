@@ -1,4 +1,5 @@
-"""`check --strict` passes an origin that has stopped recording, though its `state` is to mean "and can record it" (P74).
+"""`check --strict` passes an origin that has stopped recording, though its `state` is to mean "and can record it"
+(P74).
 
 The data folder is a disk of 400 MB, which another program fills to within 35 MB. The control has room.
 """
@@ -13,7 +14,6 @@ from _site import (
     failed,
     faults,
     link,
-    seconds_exported,
     set_up,
     start,
     verdict,

@@ -19,7 +19,6 @@ from _site import (
     start,
     stop,
     verdict,
-    wait_for,
     warnings,
     wipe,
 )

@@ -1,12 +1,13 @@
-"""An origin that names itself as its partner starts, takes the broadcast from the healthy one, and stops viewers on HTTP.
+"""An origin that names itself as its partner starts, takes the broadcast from the healthy one, and stops viewers on
+HTTP.
 
-The first origin is rebuilt from the survivor's files, and only `domain` is changed, as in step 6 of the guide.
-So it has `standby-for` with its own name. The control changes that line too. It passes if it refuses to start, or does no harm.
-"""
+The first origin is rebuilt from the survivor's files, and only `domain` is changed, as in step 6 of the guide. So it
+has `standby-for` with its own name. The control changes that line too. It passes if it refuses to start, or does no
+harm."""
 
 import time
 
-from _site import DATA, Viewer, at, edge, encoder, failed, link, metrics, on_air, pair, set_up, verdict, wait_for
+from _site import DATA, Viewer, at, edge, encoder, failed, link, on_air, pair, set_up, verdict, wait_for
 
 set_up("live", "standby", "edge")
 pair('edge = "https://edge.test"', 'edge-budget = "100Mbit"')
@@ -23,12 +24,14 @@ def rebuild(edits):
     time.sleep(5)
     at(
         None,
-        f"ssh root@standby.test tar -C {DATA}/ -c key input-key swarmcast.toml | ssh root@live.test tar -C {DATA}/ -x --no-same-owner",
+        f"ssh root@standby.test tar -C {DATA}/ -c key input-key swarmcast.toml | ssh root@live.test tar -C {DATA}/ -x"
+        " --no-same-owner",
     )
     since = time.time()
     at(
         "live",
-        f"sed -i 's/^domain = .*/domain = \"live.test\"/; {edits}' {DATA}/swarmcast.toml; systemctl start swarmcast-origin",
+        f"sed -i 's/^domain = .*/domain = \"live.test\"/; {edits}' {DATA}/swarmcast.toml; systemctl start"
+        " swarmcast-origin",
     )
     time.sleep(25)
     waits = [it.longest_wait(since) for it in viewers]

@@ -1,9 +1,8 @@
 """An origin that is rebuilt at a new address copies nothing, for good, and nothing warns of it (P47, P132, P74).
 
-The first origin's machine dies, and another takes its name, as docs/broadcaster/operating.md allows. The survivor's resolver
-has the old address for 8 s more, as a short time to live gives. Later the survivor is lost too, and the match is exported.
-In the control, the survivor's resolver has the new address 8 s before the new machine starts.
-"""
+The first origin's machine dies, and another takes its name, as docs/broadcaster/operating.md allows. The survivor's
+resolver has the old address for 8 s more, as a short time to live gives. Later the survivor is lost too, and the match
+is exported. In the control, the survivor's resolver has the new address 8 s before the new machine starts."""
 
 import shutil
 import time
@@ -56,7 +55,8 @@ def match(is_resolver_late):
     sent = time.time() - began
     lost = sent - seconds_exported("live")
     print(
-        f"resolver late: {is_resolver_late}; level: {is_level}; check exits {status} {found}; warnings {warned}; {lost:.0f} s of {sent:.0f} lost",
+        f"resolver late: {is_resolver_late}; level: {is_level}; check exits {status} {found}; warnings {warned};"
+        f" {lost:.0f} s of {sent:.0f} lost",
         flush=True,
     )
     wipe("live", "standby")

@@ -34,7 +34,8 @@ def away(seconds):
     still = [it.longest_wait(since) for it in viewers]
     took_over = any("now broadcasting" in it for it in said)
     print(
-        f"away {seconds} s: took over: {took_over}; false_takeovers {metrics(other)['false_takeovers']:.0f}; skips {skips}; longest waits {still}"
+        f"away {seconds} s: took over: {took_over}; false_takeovers {metrics(other)['false_takeovers']:.0f}; skips"
+        f" {skips}; longest waits {still}"
     )
     print("".join(f"    {it[:110]}\n" for it in said), end="")
     return took_over

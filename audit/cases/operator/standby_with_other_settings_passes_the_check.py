@@ -1,8 +1,8 @@
-"""A setting that only one origin of a pair has passes `check --strict`, raises no warning, and bites at the takeover (P74, P112).
+"""A setting that only one origin of a pair has passes `check --strict`, raises no warning, and bites at the takeover
+(P74, P112).
 
-Each round sets a pair up, checks it, stops the first origin, and tries what a user would. The control's files are alike.
-A round passes if the check fails, or an origin warns, or nothing is harmed.
-"""
+Each round sets a pair up, checks it, stops the first origin, and tries what a user would. The control's files are
+alike. A round passes if the check fails, or an origin warns, or nothing is harmed. """
 
 import time
 

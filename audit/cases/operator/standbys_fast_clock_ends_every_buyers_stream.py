@@ -1,4 +1,5 @@
-"""An origin that only stands by, and whose clock is fast, ends the stream of buyers whose tickets are good (P66, P68, P3).
+"""An origin that only stands by, and whose clock is fast, ends the stream of buyers whose tickets are good (P66, P68,
+P3).
 
 The origin on air is healthy, and has the right time. The standby is restarted with its clock AHEAD seconds fast.
 Tickets last LIFE seconds. The control restarts it with the right time.
@@ -16,7 +17,6 @@ from _site import (
     link,
     on_air,
     pair,
-    plays,
     said,
     sell,
     seller,
@@ -53,8 +53,8 @@ def restart(ahead):
     if on_air() != ["live"]:
         failed("the standby took over")
     print(
-        f"{ahead} s fast: {len(ended)} of {VIEWERS} who were watching lost the stream {set(ended) or ''}, and {refused} of {VIEWERS} newcomers;"
-        f" warnings {warnings('live')} {warnings('standby')}",
+        f"{ahead} s fast: {len(ended)} of {VIEWERS} who were watching lost the stream {set(ended) or ''}, and {refused}"
+        f" of {VIEWERS} newcomers; warnings {warnings('live')} {warnings('standby')}",
         flush=True,
     )
     stop(*[it.process for it in viewers + newcomers])

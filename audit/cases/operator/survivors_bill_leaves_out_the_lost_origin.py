@@ -1,7 +1,8 @@
-"""Once one origin of a pair is lost, `report` of the other's folder gives only that one's share, and does not say so (P516).
+"""Once one origin of a pair is lost, `report` of the other's folder gives only that one's share, and does not say so
+(P516).
 
-The folder has both shares. The control is a match in which the same viewers watch as long, and the survivor is on air throughout.
-"""
+The folder has both shares. The control is a match in which the same viewers watch as long, and the survivor is on air
+throughout."""
 
 import json
 import time
@@ -29,7 +30,8 @@ def match(lost, survivor):
     table = at(survivor, f"swarmcast report {DATA} 2>&1")
     shown = 3600 * metrics(survivor)["bill_viewer_hours"]
     print(
-        f"{lost} is lost: watched {truth:.0f} s, report {billed:.0f} s, dashboard {shown:.0f} s, report of the folder named twice {twice:.0f} s"
+        f"{lost} is lost: watched {truth:.0f} s, report {billed:.0f} s, dashboard {shown:.0f} s, report of the folder"
+        f" named twice {twice:.0f} s"
     )
     wipe("live", "standby")
     return billed / truth, any(word in table.lower() for word in ("other origin", "standby", "share", "pair"))

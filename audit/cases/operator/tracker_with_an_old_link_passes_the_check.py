@@ -1,4 +1,5 @@
-"""A tracker whose link is from before the standby passes `check --strict`, and serves nobody after a takeover (P74, P171).
+"""A tracker whose link is from before the standby passes `check --strict`, and serves nobody after a takeover (P74,
+P171).
 
 That is what taking step 8 of the guide before step 6 gives. The control's tracker has the current link.
 """
@@ -14,7 +15,6 @@ from _site import (
     failed,
     faults,
     link,
-    log,
     metrics,
     on_air,
     pair,
@@ -48,7 +48,8 @@ def attempt(is_old):
     at("live", "systemctl stop swarmcast-origin")
     serves = bool(wait_for(lambda: time.sleep(0.5) or metrics("standby").get("trackers"), 15))
     print(
-        f"old link: {is_old}; check exits {status} {found}; warnings {warned}; the tracker serves after the takeover: {serves}"
+        f"old link: {is_old}; check exits {status} {found}; warnings {warned}; the tracker serves after the takeover:"
+        f" {serves}"
     )
     at("tracker", "systemctl stop swarmcast-tracker")
     wipe("live", "standby")

@@ -22,7 +22,7 @@ for tag, (a, b) in pairs.items():
     clock.at(20, lambda a=a, b=b: replace(a, b))
     tag.startswith("control") or clock.at(42, lambda a=a, b=b: replace(b, a))
 clock.until(SECONDS + 8)
-were_level += [wait_for(lambda: is_level(*it), 30) for it in pairs.values()]
+were_level += [wait_for(lambda it=it: is_level(*it), 30) for it in pairs.values()]
 BOX.stop_all()
 if not all(were_level):
     failed("a pair did not become level")

@@ -1,7 +1,6 @@
 """Known issue 4251. Under `serve`, UDP between the servers fails 10 s into a match of 24 s, whose encoder reaches only
-the first. The match is ended. A player that asks the standby must get the whole replay or a refusal, since it never asks
-for a finished playlist again. Control: UDP passes.
-"""
+the first. The match is ended. A player that asks the standby must get the whole replay or a refusal, since it never
+asks for a finished playlist again. Control: UDP passes. """
 
 import os
 import sys

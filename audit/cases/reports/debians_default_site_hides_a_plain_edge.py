@@ -10,7 +10,10 @@ from _site import KEY, begin, clip, sandbox
 box = begin()
 name_hosts(box, "127.0.0.9 edge.test")
 match = clip(box, "match.mkv", 60)
-flags = "--cap 30Mbit --listen 127.0.0.1:7350 --input rtmp://127.0.0.1:1935 --hls --edge http://edge.test --edge-budget 50Mbit"
+flags = (
+    "--cap 30Mbit --listen 127.0.0.1:7350 --input rtmp://127.0.0.1:1935 --hls --edge http://edge.test --edge-budget"
+    " 50Mbit"
+)
 box.origin("match", *flags.split(), env={"SWARMCAST_INPUT_KEY": KEY})
 box.spawn(
     "encoder", f"ffmpeg -nostdin -v warning -re -i {match} -c copy -f flv rtmp://127.0.0.1:1935/live/{KEY}".split()

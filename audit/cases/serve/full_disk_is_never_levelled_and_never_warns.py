@@ -1,6 +1,6 @@
 """A pair with --hls, --rewind and our nginx. The first server dies 6 s into a match, and the standby carries the rest.
-After the end the first comes back, with a disk that is too full for copies (on this small one, under three eighths free).
-Half a minute later, the operator makes room.
+After the end the first comes back, with a disk that is too full for copies (on this small one, under three eighths
+free). Half a minute later, the operator makes room.
 
 Copying stops "with the warning `not_copied`" under 1.5 GB, and under `serve` the copy finishes "by itself".
 Control: it comes back with room.

@@ -31,14 +31,16 @@ def trial(tag, nth):
     if held:
         status, answer = held.result()
         print(
-            f"the request that was held for 30 s: {status} {answer.get('error') or answer['id']}; the real match is {match['id']}"
+            f"the request that was held for 30 s: {status} {answer.get('error') or answer['id']}; the real match is"
+            f" {match['id']}"
         )
     time.sleep(4)
     viewer = Viewer(tag + "-viewer", f"{match['link']}&ticket={ticket}")
     time.sleep(8)
     now = standby.show(match["id"])
     print(
-        f"{tag}: {now['settings']}, warnings {now['warnings']}. A season ticket: {said(viewer.name).splitlines()[-1][:90]}"
+        f"{tag}: {now['settings']}, warnings {now['warnings']}. A season ticket:"
+        f" {said(viewer.name).splitlines()[-1][:90]}"
     )
     return now["settings"] == match["settings"] and bool(viewer.plays())
 

@@ -23,7 +23,8 @@ def trial(nth, bitrate, encoders_rate):
     source = "-re -f lavfi -i testsrc2=size=64x48:rate=25 -f lavfi -i sine -g 25 -c:v libx264 -preset ultrafast"
     spawn(
         "encoder",
-        f"ffmpeg -v error {source} -b:v {encoders_rate} -qmin 25 -c:a aac -b:a 32k -f flv {other['publish']['main']}".split(),
+        f"ffmpeg -v error {source} -b:v {encoders_rate} -qmin 25 -c:a aac -b:a 32k -f flv {other['publish']['main']}"
+        .split(),
     )
     for name in ("good", "other"):
         server.await_state(name, "live")

@@ -50,7 +50,8 @@ def tries(name):
         time.sleep(1)
     refused = [at for at, it in answers if it != "plays"]
     print(
-        f"{name}: {dict(collections.Counter(it for _, it in answers))}, last refused at {max(refused, default=0):.0f} s\n",
+        f"{name}: {dict(collections.Counter(it for _, it in answers))}, last refused at"
+        f" {max(refused, default=0):.0f} s\n",
         end="",
     )
     return refused
