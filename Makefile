@@ -35,21 +35,21 @@ demo-hls: web
 	@exec scripts/demo-hls.sh
 
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
-# The tests come last, and each kind has the machine to itself.
+# The tests come last, and each stage has the machine to itself.
 test:
 	@scripts/setup.sh chromium engines faketime ffmpeg firefox kotlin linters namespaces nginx players prometheus \
 		pebble recent-ffmpeg routers script-linters shaka-packager shaka-player strace web windows
 	$(MAKE) --jobs --output-sync lint new-lint web-lint licences bindings test-programs
-	$(MAKE) --jobs --output-sync --keep-going simulated-test
-	$(MAKE) --assume-old=bindings live-test
-	$(MAKE) --assume-old=programs quick-cases
-	$(MAKE) --assume-old=browser-rig browser-test
+	+@scripts/stages.py '$(MAKE) --jobs --output-sync --keep-going simulated-test' \
+		'$(MAKE) --assume-old=bindings live-test' '$(MAKE) timed-test' '$(MAKE) --assume-old=programs quick-cases' \
+		'$(MAKE) --assume-old=browser-rig browser-test' '$(MAKE) --assume-old=browser-rig timed-browser-test'
 
 # Every check that needs neither the internet nor a Mac, one after another. It needs root and an idle machine, for hours.
 # It goes on after a failure, and names those that failed last.
 .PHONY: test-all slow-test
 ALL_CHECKS := test slow-test cases soak everyday paired audit promises saturday obs-test crowd match browser-lines fuzz \
-	android-test docs 'dist dist-test' upgrade-test 'upgrade-test BASE=545eb595' 'upgrade-test BASE=b1cd8a3c'
+	android-test docs 'dist dist-test' upgrade-test 'upgrade-test BASE=201cf345' 'upgrade-test BASE=545eb595' \
+	'upgrade-test BASE=b1cd8a3c'
 test-all:
 	@for check in $(ALL_CHECKS); do $(MAKE) $$check || failed="$$failed, $$check"; done; \
 	test -z "$$failed" || { echo "These failed$$(echo "$$failed" | sed s/,/:/)"; exit 1; }
@@ -61,14 +61,20 @@ slow-test:
 
 # Together these are `cargo test` and the Kotlin tests. Never run them side by side: `nice` does not keep a
 # simulation off a live test's sibling hyperthread, and a shared host takes more from a guest that is wholly busy.
-.PHONY: live-test simulated-test
+.PHONY: live-test timed-test simulated-test
 TESTS := $(notdir $(basename $(wildcard crates/*/tests/*.rs)) $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs)))
 SIMULATED := corpus hostile measuring simulated
 # A live test is several processes in real time, so some cores are left for their bursts.
 LIVE_JOBS ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 1) * 3 / 4)))
+LIVE_TESTS := --workspace --locked --no-fail-fast --lib --bins $(addprefix --test=,$(filter-out $(SIMULATED),$(TESTS)))
+# These modules of process tests hold real programs to a short time, or to a rate over one. So only a few run at once.
+TIMED := backfill:: homes:: lines:: on_air:: reach:: screens:: takeovers::
+TIMED_JOBS ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
+timed-test:
+	$(CARGO) test $(LIVE_TESTS) -- --test-threads=$(TIMED_JOBS) $(TIMED)
+
 live-test: bindings
-	$(CARGO) test --workspace --locked --no-fail-fast --lib --bins $(addprefix --test=,$(filter-out $(SIMULATED),$(TESTS))) \
-		-- --test-threads=$(LIVE_JOBS)
+	$(CARGO) test $(LIVE_TESTS) -- --test-threads=$(LIVE_JOBS) $(TIMED:%=--skip %)
 	$(CARGO) test --workspace --locked --doc
 	$(MAKE) --assume-old=bindings kotlin-test
 
@@ -164,7 +170,7 @@ dist-test:
 	dpkg-deb --extract dist/swarmcast_*_$$(dpkg --print-architecture).deb target/stage/installed
 	python3 -B audit/release/package.py target/stage/installed/usr/bin/swarmcast
 
-# make upgrade-test [BASE=commit]: sets a broadcast up with 0.6 or an earlier release, by its own documents, and upgrades it by the changelog. It needs root.
+# make upgrade-test [BASE=commit]: sets a broadcast up with 0.7 or an earlier release, by its own documents, and upgrades it by the changelog. It needs root.
 .PHONY: upgrade-test
 upgrade-test: web programs base-tree
 	@scripts/setup.sh chromium ffmpeg namespaces nginx pebble
@@ -183,16 +189,23 @@ minimum-rust:
 	rustup toolchain install $(MINIMUM_RUST) --profile minimal
 	$(CARGO) +$(MINIMUM_RUST) check --workspace --all-targets --locked
 
-.PHONY: browser-rig browser-test
+.PHONY: browser-rig browser-test timed-browser-test
 browser-rig: web
 	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 
 # Each file of tests runs a few browsers, which take up to five cores.
 BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 15 ? 3 : cores / 5)))
+TIMED_FILES := $(addprefix web/test/,$(shell grep '\.test\.js$$' web/test/timed.txt))
 browser-test: browser-rig
 	@scripts/setup.sh engines firefox pebble players prometheus routers shaka-packager shaka-player
-	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) web/test/*.test.js
+	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) $(filter-out $(TIMED_FILES),$(wildcard web/test/*.test.js))
+
+TIMED_BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 16 ? 2 : cores / 8)))
+timed-browser-test: browser-rig
+	@scripts/setup.sh engines firefox pebble players routers shaka-packager shaka-player
+	node web/test/rig/encode-ahead.js
+	$(SEALED) node --test --test-concurrency=$(TIMED_BROWSER_JOBS) $(TIMED_FILES)
 
 # Real OBS stops and starts while tabs watch.
 .PHONY: obs-test
@@ -373,7 +386,7 @@ everyday: build
 	scripts/everyday.py $(FAMILIES) $(FIRST:%=--first %) $(COUNT:%=--count %) $(OPTIONS)
 
 # make paired [BASE=commit] [COUNT=8] [FIRST=seed] [SETS="word ..."]: quality against a release, on fresh seeds.
-BASE ?= 201cf345
+BASE ?= 79e77a00
 BASE_TREE = target/paired/$(shell git rev-parse --short=8 $(BASE))
 .PHONY: base-tree paired
 base-tree:

@@ -1,4 +1,4 @@
-"""Sets up a broadcast with release 0.4, 0.5 or 0.6, by its own documents, and then upgrades it by the changelog.
+"""Sets up a broadcast with release 0.4, 0.5, 0.6 or 0.7, by its own documents, and then upgrades it by the changelog.
 
     upgrade.py NEW_PROGRAM OLD_TREE
 
@@ -22,6 +22,7 @@ OLD, NEW, WORK = str(OLD_TREE / "target/release/swarmcast"), rig.BINARY, Path(ri
 HOSTS = {name: f"11.{nth}.0.1" for nth, name in enumerate("live standby edge tracker relay site swarm day".split(), 1)}
 RELEASE = json.loads((OLD_TREE / "web/package.json").read_text())["version"]
 IS_FROM_0_4 = RELEASE.startswith("0.4.")
+SPEAKS_OUR_PROTOCOL = RELEASE.startswith("0.7.")
 sh, said, wait_for = rig.sh, rig.said, rig.wait_for
 
 
@@ -271,7 +272,7 @@ def expect_to_go_back():
     cup, first_half = stream("add", "cup"), record("cup")
     terminate(server)
     serve(OLD, OLD_TREE)
-    expect("back on 0.6, a new match keeps its link", stream("list", "cup")["link"] == cup["link"])
+    expect(f"back on {RELEASE}, a new match keeps its link", stream("list", "cup")["link"] == cup["link"])
     expect_longer("and its recording goes on", first_half, record("cup"))
     expect("it exports what the new release recorded", pictures(export("live")) == whole)
 
@@ -337,13 +338,20 @@ expect("the link is the same", rig.BOX.read("live/link").strip() == link, rig.BO
 rig.spawn("old-newcomer", [OLD, "watch", ticket, "--no-port-mapping", "--output", "/dev/null"])
 tab("newly opened", "https://site.test/element.html")
 tab("copied from the origin", old_copy)
-for name, which in [(old_app.name, "left running"), ("old-newcomer", "newly started")]:
-    is_told = wait_for(lambda name=name: "upgrade" in said(name).lower(), 60)
-    expect(f"an old app, {which}, is told to upgrade", is_told, said(name)[-500:])
 for name in ("left open", "newly opened", "copied from the origin"):
-    is_told = wait_for(lambda name=name: tab(name).get("state") == "version-too-old", 60)
-    expect(f"an old page, {name}, is told to upgrade", is_told, tab(name))
+    if SPEAKS_OUR_PROTOCOL:
+        shown = tab(name).get("frames") or 0
+        plays = wait_for(lambda name=name, shown=shown: (tab(name).get("frames") or 0) > shown + 50, 90)
+        expect(f"an old page, {name}, plays", plays, tab(name))
+    else:
+        is_told = wait_for(lambda name=name: tab(name).get("state") == "version-too-old", 60)
+        expect(f"an old page, {name}, is told to upgrade", is_told, tab(name))
     tab(name, "about:blank")
+for name, which in [(old_app.name, "left running"), ("old-newcomer", "newly started")]:
+    words, outcome = ("live,", "plays") if SPEAKS_OUR_PROTOCOL else ("upgrade", "is told to upgrade")
+    before = len(said(name)) if SPEAKS_OUR_PROTOCOL else 0
+    does = wait_for(lambda name=name, words=words, before=before: words in said(name)[before:].lower(), 60)
+    expect(f"an old app, {which}, {outcome}", does, said(name)[-500:])
 
 install_player(ROOT)
 app = expect_all_to_play("new", ticket, sold)
@@ -363,6 +371,6 @@ for flags in ([], ["--config", "live.toml"], ["standby"]):
     expect(f"export {flags} has the old run, and then the new", is_whole, f"{len(earlier)} pictures became {len(now)}")
 if not IS_FROM_0_4:
     expect_matches_to_go_on()
-if RELEASE.startswith("0.6."):
+if RELEASE.startswith(("0.6.", "0.7.")):
     expect_to_go_back()
 conclude("the old release's settings, link, tickets, sites and recording all work")

@@ -3,7 +3,7 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
+import { mkdirSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import { basename } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
@@ -15,6 +15,11 @@ export const LAB = process.env.SWARMCAST_LAB ?? here("../../../target/debug/swar
 const LOGS = here("../../../target/tmp/logs");
 /** So many lines of a log are kept, and so many of them are printed when a test fails. */
 const [LOG_LINES, TAIL_LINES] = [50_000, 60];
+const SCRIPT = basename(process.argv[1] ?? "");
+/** What is not a file of the suite is a measurement, and so is timed too. */
+const IS_TIMED =
+  !SCRIPT.endsWith(".test.js") ||
+  readFileSync(here("../timed.txt"), "utf8").split("\n").includes(SCRIPT);
 
 export class Host {
   constructor(network, ip, pid) {
@@ -83,14 +88,14 @@ export class Processes {
 
   /**
    * Closes when `test` ends. If that has failed, the log is saved and its end is printed.
-   * A run that the machine starved never passes, since its faults and times were not the test's.
+   * A timed test that the machine starved never passes, since its faults and times were not the test's.
    */
   closeAfter(test) {
     const meter = new StarvationMeter();
     test.after(() => {
       const { isStarved, summary } = meter.stop(this.routerPid);
       test.diagnostic(summary);
-      if (isStarved) {
+      if (isStarved && IS_TIMED) {
         console.error(`STARVED: "${test.name}" shows nothing, since ${summary}`);
         // To throw would skip the test's other hooks, and leave their programs running.
         process.exitCode = 1;

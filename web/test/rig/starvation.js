@@ -33,7 +33,11 @@ function waitedMs(pid) {
   }
 }
 
+/** The processor time that a virtual machine's host has taken from it, on all cores. */
+const stolenMs = () => 10 * readFileSync("/proc/stat", "utf8").split(/\s+/)[8];
+
 export class StarvationMeter {
+  #stolenBefore = stolenMs();
   #shared = new Int32Array(new SharedArrayBuffer(8));
   #began = performance.now();
 
@@ -49,7 +53,7 @@ export class StarvationMeter {
     const share = waited / (performance.now() - this.#began);
     return {
       isStarved: worst > WORST_MS || (share > WAITING_SHARE && waited > WORST_MS),
-      summary: `the machine was up to ${worst} ms late, and kept the router waiting for ${Math.round(100 * share)}% of the time`,
+      summary: `the machine was up to ${worst} ms late, and kept the router waiting for ${Math.round(100 * share)}% of the time; its host stole ${stolenMs() - this.#stolenBefore} ms`,
     };
   }
 }

@@ -1,7 +1,6 @@
 //! Broadcasts in which nothing goes wrong.
 
 use std::io::Read;
-use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Instant;
@@ -108,7 +107,7 @@ fn players_that_arrive_over_http_in_mid_stream_start_at_a_keyframe_and_see_the_e
 #[test]
 fn a_separate_tracker_answers_and_viewers_keep_to_their_upload_limits() {
     let (_turn, rig, began) = (take_turn(), Rig::new(), Instant::now());
-    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = own_address();
     let mut origin = rig.origin(&format!("--listen 127.0.0.1:0 --cap 7Mbit --tracker {address}"));
     let mut tracker = rig.spawn(&format!("tracker data/link --listen {address}"));
     tracker.wait_to_say("Tracking");

@@ -174,12 +174,10 @@ fn a_cap_is_refused_under_the_declared_rate_and_by_a_standby_under_its_inputs() 
     let (_turn, rig) = (take_turn(), Rig::new());
     let settings = |lines| configure(&rig, &format!("listen = '127.0.0.1:0'\n{lines}"));
     settings("cap = '20Mbit'");
-    let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    let port = socket.local_addr().unwrap();
+    let port = own_address();
     let mut origin = rig.origin(&format!("--config origin.toml --standby {port}"));
     let _encoder = Encoder::start(&mut origin);
     origin.wait_to_say("live:");
-    drop(socket);
     let address = rig.link().parse::<StreamUrl>().unwrap().origin;
     let flags = format!("--config origin.toml --listen {port} --standby-for {address}");
     let mut standby = rig.spawn(&format!("origin --data other --key data/key {flags}"));

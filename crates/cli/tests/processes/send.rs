@@ -133,14 +133,14 @@ fn it_verifies_the_origins_certificate() {
 #[test]
 fn a_match_of_serve_goes_on_from_the_next_generation_after_a_restart() {
     let (_turn, rig) = (take_turn(), Rig::new());
-    let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let start = |listen: &str| {
-        let flags = format!("--cap 40Mbit --api-token {TOKEN} --input rtmp://{free}");
+    let (listen, input) = (own_address(), own_address());
+    let start = || {
+        let flags = format!("--cap 40Mbit --api-token {TOKEN} --input rtmp://{input}");
         let server = rig.spawn(&format!("serve --data data --listen {listen} {flags}"));
         server.wait_to_say("Ready.");
         server
     };
-    let (mut server, footage) = (start("127.0.0.1:0"), Footage::shoot(&rig, 1));
+    let (mut server, footage) = (start(), Footage::shoot(&rig, 1));
     wait_until("it has an API", || rig.path("data/api-address").exists());
     let derby: Value =
         serde_json::from_slice(&rig.output_of("stream add derby --data data --json")).unwrap();
@@ -150,7 +150,7 @@ fn a_match_of_serve_goes_on_from_the_next_generation_after_a_restart() {
     watch_on(&viewers, 30);
     server.signal(Signal::KILL);
     server.exit();
-    let _server = start(link.split(['@', ',', '/', '?']).nth(3).unwrap());
+    let _server = start();
     watch_on(&viewers, 40);
     assert!(!viewers[0].has_reported("skipped"));
     let played = viewers[0].played();

@@ -7,11 +7,6 @@ use rustix::process::Signal;
 
 use crate::rig::*;
 
-/// An address of this test's own, so that no other takes its port meanwhile.
-fn free_address(host: u8) -> SocketAddr {
-    TcpListener::bind(SocketAddr::from(([127, 50, 0, host], 0))).unwrap().local_addr().unwrap()
-}
-
 /// Makes a key in the file `name`, and returns its id.
 fn make_key(rig: &Rig, name: &str) -> String {
     let key = String::from_utf8(rig.output_of("tracker-key --data data")).unwrap();
@@ -28,7 +23,7 @@ fn figure(server: &Process, name: &str) -> Option<u64> {
 #[test]
 fn a_paid_stream_with_an_edge_goes_on_while_trackers_are_added_killed_and_withdrawn() {
     let (_turn, rig) = (take_turn(), Rig::new());
-    let [own, first, second] = [1, 2, 3].map(free_address);
+    let [own, first, second] = [(); 3].map(|()| own_address());
     // The origin's own port stands in for a cache that sends every request there.
     let mut origin = rig.origin(&format!(
         "--listen {own} --cap 40Mbit --require-tickets --tracker {first} --log-format json \
@@ -88,7 +83,7 @@ fn forward_only_tcp(listener: TcpListener, server: SocketAddr) {
 #[test]
 fn apps_with_no_udp_call_their_tracker_and_not_the_origin() {
     let (_turn, rig) = (take_turn(), Rig::new());
-    let [own, real] = [4, 5].map(free_address);
+    let [own, real] = [(); 2].map(|()| own_address());
     let [to_origin, to_tracker] = [(); 2].map(|()| TcpListener::bind("127.50.0.6:0").unwrap());
     let named = to_tracker.local_addr().unwrap();
     let mut origin = rig.origin(&format!(

@@ -3,13 +3,14 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
 use tempfile::TempDir;
 
-use super::encoder::ffmpeg;
+use super::encoder::{encoded_once, ffmpeg};
 use super::footage::publisher;
 use super::sound_card::SoundCard;
 use super::{Process, Rig};
@@ -41,6 +42,20 @@ pub struct NumberedClip {
 impl NumberedClip {
     pub fn encode(rig: &Rig, first: u32, seconds: u32) -> Self {
         let path = rig.path(format!("from-{first}.mkv")).to_str().unwrap().to_owned();
+        fs::copy(Self::encoded(first, seconds), &path).unwrap();
+        Self { path, first }
+    }
+
+    /// Makes those that the timed tests use, so that no encoder runs beside one.
+    pub(super) fn encode_ahead() {
+        thread::scope(|scope| {
+            for (first, seconds) in [(0, 60), (4_000, 60), (8_000, 60), (0, 120), (0, 200)] {
+                scope.spawn(move || Self::encoded(first, seconds));
+            }
+        });
+    }
+
+    fn encoded(first: u32, seconds: u32) -> PathBuf {
         let bars = format!(
             "color=size={}x2:rate={FRAMES_PER_S},format=gray,\
              geq=255*mod(floor((2*(N+{first})+1)/2^X)\\,2),scale={WIDTH}:{HEIGHT}:flags=neighbor,\
@@ -49,10 +64,8 @@ impl NumberedClip {
         );
         let encoding = "-pix_fmt yuv420p -c:v libx264 -preset veryfast -threads 1 -g 50 \
             -sc_threshold 0 -b:v 600k -maxrate 600k -bufsize 600k -nal-hrd cbr -c:a aac";
-        let recipe = format!("-f lavfi -i {bars} -f lavfi -i sine -t {seconds} {encoding} {path}");
-        // On a busy machine this can take longer than the rig waits for a process.
-        assert!(ffmpeg(&recipe).status().unwrap().success());
-        Self { path, first }
+        let recipe = format!("-f lavfi -i {bars} -f lavfi -i sine -t {seconds} {encoding}");
+        encoded_once(&format!("{recipe} -f matroska -"), "mkv")
     }
 
     /// The same frames at a lower rate, in another profile and height, and with other sound.

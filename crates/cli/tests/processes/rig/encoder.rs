@@ -51,14 +51,18 @@ fn encoded(options: &str) -> Vec<u8> {
 /// Five minutes of the same, made once for all tests. Encoding it live would change its bitrate on
 /// a busy machine, where ffmpeg falls behind and then catches up at twice the speed or more.
 pub fn programme() -> PathBuf {
-    let recipe = format!("{PICTURE} {SOUND} -t 300 {ENCODING}");
-    let name = format!("programme-{:.8}.ts", blake3::hash(recipe.as_bytes()).to_hex());
+    encoded_once(&format!("{PICTURE} {SOUND} -t 300 {ENCODING}"), "ts")
+}
+
+/// What ffmpeg writes to its standard output by this `recipe`. It is kept for all tests and runs.
+pub fn encoded_once(recipe: &str, extension: &str) -> PathBuf {
+    let name = format!("clip-{:.8}.{extension}", blake3::hash(recipe.as_bytes()).to_hex());
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
     let lock = File::create(path.with_extension("lock")).unwrap();
     lock.lock().unwrap();
     if !path.exists() {
         let draft = path.with_extension("draft");
-        assert!(ffmpeg(&recipe).stdout(File::create(&draft).unwrap()).status().unwrap().success());
+        assert!(ffmpeg(recipe).stdout(File::create(&draft).unwrap()).status().unwrap().success());
         fs::rename(draft, &path).unwrap();
     }
     path

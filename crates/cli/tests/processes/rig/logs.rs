@@ -21,6 +21,15 @@ struct Folder {
     path: PathBuf,
     files: AtomicUsize,
     is_kept: AtomicBool,
+    stolen_ms_before: u64,
+}
+
+/// The processor time that a virtual machine's host has taken from it, on all cores. Only Linux says.
+fn stolen_ms() -> u64 {
+    const COLUMN: usize = 8;
+    const TICK_MS: u64 = 10;
+    let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+    stat.split_whitespace().nth(COLUMN).and_then(|it| it.parse().ok()).unwrap_or(0) * TICK_MS
 }
 
 impl Folder {
@@ -37,13 +46,20 @@ impl Folder {
         fs::create_dir_all(&parent).unwrap();
         let test = thread::current().name().unwrap_or("thread").replace("::", "-");
         let path = tempfile::TempDir::with_prefix_in(format!("{test}-"), parent).unwrap().keep();
-        Arc::new(Self { path, files: 0.into(), is_kept: false.into() })
+        Arc::new(Self {
+            path,
+            files: 0.into(),
+            is_kept: false.into(),
+            stolen_ms_before: stolen_ms(),
+        })
     }
 
     fn keep(&self) {
         if self.is_kept.swap(true, Ordering::Relaxed) {
             return;
         }
+        let stolen_ms = stolen_ms().saturating_sub(self.stolen_ms_before);
+        eprintln!("--- The host stole {stolen_ms} ms of processor time during this test");
         let entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
         let mut files: Vec<_> = entries.map(|entry| entry.path()).collect();
         files.sort();

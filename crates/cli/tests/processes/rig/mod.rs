@@ -16,8 +16,10 @@ mod viewer;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -49,6 +51,16 @@ pub fn take_turn() -> Option<MutexGuard<'static, ()>> {
     small.then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
+/// An address that nothing else takes, even while the test has it closed.
+///
+/// Its port is below those that the system hands out, and its host is this process's own.
+pub fn own_address() -> SocketAddr {
+    static PORT: AtomicU16 = AtomicU16::new(20_000);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let host = if cfg!(target_os = "linux") { [127, high, low, 200] } else { [127, 0, 0, 1] };
+    (host, PORT.fetch_add(1, Ordering::Relaxed)).into()
+}
+
 /// A scratch folder, in which every process runs. The origin's data folder is `data`.
 pub struct Rig(TempDir);
 
@@ -56,6 +68,8 @@ impl Rig {
     pub fn new() -> Self {
         // On a fresh machine this takes most of a minute, for which no process must be left waiting.
         encoder::programme();
+        #[cfg(target_os = "linux")]
+        NumberedClip::encode_ahead();
         Self(tempfile::tempdir().unwrap())
     }
 
