@@ -312,7 +312,7 @@ audit: $(if $(ATTACKS),,web)
 PROFILE ?= debug
 .PHONY: cases programs
 cases: web programs
-	@scripts/setup.sh chromium faketime ffmpeg firefox hls-players namespaces nginx pebble players routers strace varnish
+	@scripts/setup.sh btrfs chromium faketime ffmpeg firefox hls-players namespaces nginx pebble players routers strace varnish
 	python3 -B audit/run_cases.py target/$(PROFILE)/swarmcast $(JOBS:%=--jobs %) $(CASES)
 
 # Ten paid matches on one pair of servers, through a rush and a kill. It needs root, and takes four minutes.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# android, c++, chromium, cross, docs, emulators, engines, faketime, kotlin,
+# android, btrfs, c++, chromium, cross, docs, emulators, engines, faketime, kotlin,
 # ffmpeg, firefox, hls-players, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
 # recent-ffmpeg, routers, script-linters, shaka-packager, shaka-player, strace, varnish, web, windows.
 set -euo pipefail
@@ -91,6 +91,7 @@ if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
 if (wants recent-ffmpeg || wants script-linters || wants shaka-packager) && ! python3 -m pip --version &>/dev/null; then packages+=(python3-pip); fi
 if wants faketime && ! has faketime; then packages+=(faketime); fi
 if wants strace && ! has strace; then packages+=(strace); fi
+if wants btrfs && ! has mkfs.btrfs; then packages+=(btrfs-progs); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
 # Chromium 87 and 102, as televisions have, and WebKit.
