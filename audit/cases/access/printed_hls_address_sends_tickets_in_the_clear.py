@@ -7,10 +7,9 @@ docs/broadcaster/televisions.md: "The origin prints the address", and "the ticke
 import os
 import re
 import subprocess as sp
-import time
 from pathlib import Path
 
-from _kit import api, failed, origin, origins_ticket, path, said, serve, sh, stop, verdict
+from _kit import api, failed, origin, origins_ticket, path, said, serve, sh, stop, until, verdict
 
 NAME = "live.example.org"
 Path(path("hosts")).write_text(f"127.0.0.1 localhost\n11.1.0.1 {NAME}\n")
@@ -28,7 +27,7 @@ if not control.startswith("https://"):
     failed(f"serve gives {control}")
 origin("match", "red", FLAGS + " --require-tickets")
 printed = re.search(r"\S+master\.m3u8\S*", said("match"))[0]
-time.sleep(6)
+until(lambda: "live:" in said("match"), 60)
 address = printed.replace("TICKET", origins_ticket("match"))
 if sp.run(
     ["ffmpeg", "-v", "error", "-i", address, "-t", "1", "-f", "null", "-"], timeout=30, stdin=sp.DEVNULL

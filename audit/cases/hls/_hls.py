@@ -263,6 +263,12 @@ class Feed(threading.Thread):
         time.sleep(max(0, self.began + second - time.time()))
 
 
+def accepting_workers(master):
+    """The ids of nginx's workers that still take new connections."""
+    listing = sh(f"ps -o pid=,args= --ppid {master} || true")
+    return {it.split()[0] for it in listing.splitlines() if it.rstrip().endswith("worker process")}
+
+
 class Site:
     """Machines A and B and an edge, on addresses of their own, so that several sites can run at once."""
 
@@ -346,9 +352,14 @@ class Site:
         time.sleep(1)  # It may still be being written.
         site = re.sub(r"/var/(lib|log)/nginx", own, file.read_text()).replace(":7359", f":{7400 + self.n}")
         head = f"daemon off; user root; pid {own}/pid; events {{ worker_connections 4096; }}"
-        Path(own, "conf").write_text(f"{head} http {{ access_log off; proxy_temp_path {own}/temp; {site} }}")
+        kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+        temporary = " ".join(f"{it}_temp_path {own}/{it}-temp;" for it in kinds)
+        Path(own, "conf").write_text(f"{head} http {{ access_log off; {temporary} {site} }}")
         if "nginx" in self.process:
+            old = accepting_workers(self.process["nginx"].pid)
             self.process["nginx"].send_signal(1)
+            if not wait_for(lambda: not old & accepting_workers(self.process["nginx"].pid), 60):
+                failed("nginx did not reload: " + said(self.name + "-nginx"))
         else:
             self.process["nginx"] = spawn(
                 self.name + "-nginx", ["/usr/sbin/nginx", "-c", f"{own}/conf", "-e", "stderr"]

@@ -5,7 +5,6 @@ The control is the same check before that.
 """
 
 import json
-import time
 from pathlib import Path
 
 from _hls import BOX, Feed, Site, clip, failed, verdict
@@ -31,5 +30,4 @@ if "/shared/$swarmcast_playlist" not in file.read_text():
     failed("nginx's file no longer names that folder")
 file.write_text(file.read_text().replace("/shared/$swarmcast_playlist", "/other/$swarmcast_playlist"))
 site.nginx()
-time.sleep(3)  # For the reload.
 verdict(check_players()["outcome"] != "failed", "whether check fails a playlist that stands still")

@@ -93,7 +93,9 @@ def start(name, trackers):
     site = Path(path(f"{name}1/edge-nginx.conf")).read_text()
     site = re.sub(r"/var/(lib|log)/nginx", path(f"{name}1"), site).replace("$uri';", "$uri $upstream_addr';")
     config = f"daemon off; user root; pid {path('pid')}; events {{ worker_connections 4096; }}"
-    Path(path("nginx.conf")).write_text(f"{config} http {{ log_subrequest on; access_log off; {site} }}")
+    kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+    temporary = " ".join(f"{it}_temp_path {path(it + '-temp')};" for it in kinds)
+    Path(path("nginx.conf")).write_text(f"{config} http {{ log_subrequest on; access_log off; {temporary} {site} }}")
     spawn("nginx", ["/usr/sbin/nginx", "-c", path("nginx.conf"), "-e", "stderr"])
     return first
 

@@ -29,7 +29,7 @@ def run(nth, form):
     sandbox.wait_for(lambda: time.sleep(0.2) or "plays the replay" in box.said(name) or origin.poll() is not None, 60)
     if told := re.search(rf"(?i)(warning|error).*({nth}\.vtt|subtitle|cue).*", box.said(name)):
         return told[0]
-    time.sleep(1)
+    sandbox.wait_for(lambda: time.sleep(0.1) or get(f"http://127.0.0.1:{port}/hls/master.m3u8")[0] == 200, 60)
     _, url, master = get(f"http://127.0.0.1:{port}/hls/master.m3u8")
     text = "".join(get(it)[2].decode() for it in segments(tracks(url, master.decode(), "SUBTITLES")["en"]))
     lengths = {}
