@@ -27,7 +27,7 @@ ISSUE_SECTIONS = {
     "tests": "The tests",
 }
 CHANGE_SECTIONS = {"upgrade": "To upgrade", "added": "Added", "fixed": "Fixed"}
-NAMED_IN_README = {"lost-data", "wrong-video", "damaged-input"}
+IN_FULL_VIEW = {"lost-data", "wrong-video", "damaged-input"}
 
 
 def bullets(items: list[str]) -> str:
@@ -58,12 +58,22 @@ def all_issues() -> str:
     return re.sub(r"(?<=\]\()(?!\w+:)[^)#]+", lambda link: os.path.relpath(link[0], "docs"), text)
 
 
+def short_line(issue: dict[str, str]) -> str:
+    """Its summary, or else its first sentence, with no links."""
+    line = issue.get("summary") or re.split(r"(?<=\.)\s", issue["says"])[0]
+    return re.sub(r"\[([^]]*)\]\([^)]*\)", r"\1", line)
+
+
 def readme_issues() -> str:
-    """A line for each bug that loses data or gives a wrong answer, and a count of the others."""
-    named = [issue for issue in known_issues.ISSUES if issue["section"] in NAMED_IN_README]
-    lines = [issue.get("summary") or re.split(r"(?<=\.)\s", issue["says"])[0] for issue in named]
-    others = len(known_issues.ISSUES) - len(named)
-    return f"{bullets(lines) or 'None is known.'}\n[The full list](docs/known-issues.md) has {others} other bugs.\n"
+    """A line for each bug. Those that lose data or give a wrong answer are in full view, and the rest are folded."""
+    parts = []
+    for section, heading in ISSUE_SECTIONS.items():
+        lines = [short_line(issue) for issue in known_issues.ISSUES if issue["section"] == section]
+        if lines and section in IN_FULL_VIEW:
+            parts.append(f"**{heading}** ({len(lines)})\n\n{bullets(lines)}")
+        elif lines:
+            parts.append(f"<details><summary>{heading} ({len(lines)})</summary>\n\n{bullets(lines)}\n</details>\n")
+    return "\n".join(parts)
 
 
 def changes() -> str:
