@@ -16,7 +16,6 @@ IN_FLIGHT_S = 2
 EDGE_RESUME_S = 10
 # Sightings this soon after a pause are judged by a check of their own, to the same limit, so that a fault there hides no other.
 WAKING_S = 0.1
-MOST_LATE_AT_WAKING = 4
 
 
 def frames_of(watch, known):
@@ -120,10 +119,8 @@ def screens_go_forward_and_are_never_late(record):
     return none_of(faults, evidence)
 
 
-def seldom_late_as_a_paused_browser_wakes(record):
-    """No code runs while a browser is stopped, so its old picture is there for an instant. See docs/limits.md."""
-    faults, evidence = ages_on_screen(record, as_it_wakes=True)
-    return none_of(faults if len(faults) > MOST_LATE_AT_WAKING else [], f"{len(faults)} late of {evidence}")
+def nor_late_as_a_paused_browser_wakes(record):
+    return none_of(*ages_on_screen(record, as_it_wakes=True))
 
 
 def homes(record):

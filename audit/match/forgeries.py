@@ -102,7 +102,7 @@ def wake_to_an_old_picture(record):
     screen = next(it for it in record.screens if "pause" in it.faults)
     woke = screen.absences[screen.faults.index("pause")][1]
     frame = max(frame for frame, at in enumerate(record.offered) if at < woke - plain.MAX_DELAY_S)
-    screen.sightings += [(woke, frame, 0)] * (checks.MOST_LATE_AT_WAKING + 1)
+    screen.sightings.append((woke, frame, 0))
 
 
 def steady_the_bitrate(record):
@@ -168,7 +168,7 @@ INTERNET_FORGERIES = FORGERIES | {
 # The screen that is frozen is a Chromium. Firefox can take 20 s to start, and a freeze before that is only a later start.
 BROWSERS_FORGERIES = INTERNET_FORGERIES | {
     checks.screens_move_between_faults: lambda record: freeze(record.screens[0], record.began + 16, 18),
-    checks.seldom_late_as_a_paused_browser_wakes: wake_to_an_old_picture,
+    checks.nor_late_as_a_paused_browser_wakes: wake_to_an_old_picture,
     internet_checks.browsers_move_again_after_a_pause_or_a_cut: keep_a_browser_away,
     internet_checks.a_crowd_in_a_quiet_passage_waits_and_harms_nobody: ignore_one_of_the_crowd,
 }

@@ -5,7 +5,7 @@ import itertools
 import json
 import math
 import subprocess
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import record as plain
 from actors import FPS
@@ -135,14 +135,17 @@ def find_frames(run, tape, offered):
 
 
 def life_of(origin, feed):
-    log, epochs = origin.folder / "disk/log", {}
+    log, epochs, borrowed = origin.folder / "disk/log", {}, set()
     for name, syncs in sorted(syncs_of(origin.folder).items()):
         for number, manifest, data, end in records_in(log / name):
             durable = next((at for length, at in syncs if length >= end), math.inf)
             generation = Generation(number, *plain.signed_in(manifest), fingerprint(data), len(data), durable, name_of(manifest[1:14]))
             runs = epochs.setdefault((generation.epoch, epoch_of(number)[1]), [])
             if not runs or place_of(runs[-1][-1][0].number) + 1 != place_of(number):
-                runs.append([])
+                # A later term can go back a little, and begin amid a chunk. It is read behind what led up to it.
+                lead = [(replace(it, frames=[], chunks=[]), held) for it, held in runs[-1] if place_of(it.number) < place_of(number)] if runs else []
+                runs.append(lead if lead and place_of(lead[-1][0].number) + 1 == place_of(number) else [])
+                borrowed.update(id(it) for it, _ in runs[-1])
             runs[-1].append((generation, data))
     unexplained = []
     for rendition, run in [(rendition, run) for (_, rendition), runs in epochs.items() for run in runs]:
@@ -151,7 +154,7 @@ def life_of(origin, feed):
         # A log that follows the other's can begin in the middle of one too.
         unexplained += [it.number for it, data in run[2 * bool(place_of(run[0][0].number)) : -2] if not it.frames and len(data) > 4_000]
     verifies = subprocess.run([origin.program, "verify", log.parent], capture_output=True).returncode == 0
-    generations = [it for runs in epochs.values() for run in runs for it, _ in run]
+    generations = [it for runs in epochs.values() for run in runs for it, _ in run if id(it) not in borrowed]
     return Life(
         origin.side, origin.disk, origin.started, origin.killed, origin.absences, generations, unexplained, verifies,
         origin.process.returncode, (origin.folder / "said").read_text(),

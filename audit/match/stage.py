@@ -81,7 +81,7 @@ class Match(Broadcast):
     churn = 0.3  # The share of the apps at home that is struck each minute.
 
     def __init__(self, programs, folder, seed):
-        self.programs, self.folder, self.random = programs, folder, random.Random(seed)
+        self.programs, self.folder, self.seed, self.random = programs, folder, seed, random.Random(seed)
         tapes = [film(self.length, *it, self.swings) for it in self.renditions]
         network.start_routing(RULES)
         self.hosts = []
@@ -170,9 +170,9 @@ class Match(Broadcast):
         for rendition in range(len(self.renditions)):
             flags += ["--input", f"udp://0.0.0.0:{Feed.port(rendition)}"]
         program = (self.programs.ours, self.programs.other)[side]
-        # An older release has no such flag, and needs none.
+        # An older release has no such flag, and needs none. Odd seeds keep the default.
         usage = subprocess.check_output([program, "origin", "--help"], text=True)
-        flags += ["--input-delay", "0"] * ("--input-delay" in usage)
+        flags += ["--input-delay", "0"] * (self.seed % 2 == 0 and "--input-delay" in usage)
         flags += ["--trust-input-network"] * ("--trust-input-network" in usage)
         folder = self.folder / f"origin{len(self.origins)}"
         self.pair[side] = Origin(program, self.studios[side], CAP_KBPS, folder, disk, data, flags)

@@ -27,7 +27,7 @@ def trial(name, begins, options):
         decoded = [int(it[3]) for it in looks if began + 15 <= it[0] < began + 19]
         rate, (moved, states) = (decoded[-1] - decoded[0]) * 8 / 4, moving(looks, began + 8, began + 25)
         print(f"{name}: it decoded {rate:.0f} bit/s of sound; the picture moved {moved:.0%} of the time; {states}")
-        return rate > 20_000 and moved > 0.6
+        return rate > 20_000 and moved > 0.8
 
     return run
 

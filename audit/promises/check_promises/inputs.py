@@ -310,7 +310,7 @@ def two_encoders(binary, seed):
     frames, lag = 60 * FPS, 4
     s = Stage(binary, seed, [(60, USUAL), (60, 1500)])
     a, b, homes = s.server_host(1), s.server_host(2), s.make_homes(20, "home", nats="open cone")
-    first, second = pair(s, a, b, 20000, *DECLARED, "--max-feed-lag", "8")
+    first, second = pair(s, a, b, 20000, *DECLARED, *["--max-feed-lag", "8"] * (seed % 2 == 0))
     second.behind = lag * FPS - frames
     second.muted.add(0)
     s.at(lag + 1, second.muted.clear)

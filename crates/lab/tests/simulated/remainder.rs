@@ -20,6 +20,13 @@ fn viewers_who_upload_half_a_stream_all_get_the_best_rendition_and_go_on_uploadi
     judge("half_a_stream", |draw| simulate(draw, stream, phones, AMPLE_EDGE));
 }
 
+/// Viewers who book more than their uplinks carry are late for all their children, who then fetch the same video.
+#[test]
+fn viewers_who_upload_about_one_stream_beside_an_edge_are_not_overbooked() {
+    let homes = "{ name = 'homes', count = 60, join_s = [0, 10], upload_kbps = [1800, 2400] }";
+    judge("not_overbooked", |draw| simulate(draw, "bitrate_kbps = 2000", homes, AMPLE_EDGE));
+}
+
 #[test]
 fn when_the_strongest_viewers_crash_the_edge_covers_for_them_and_nobody_is_shed() {
     let viewers = "{ name = 'strong', count = 10, join_s = [0, 3], upload_kbps = [10_000, 12_000] }, \

@@ -395,6 +395,75 @@ mod tests {
     }
 
     #[test]
+    fn a_crowd_that_rewinds_keeps_within_what_live_viewers_leave_of_half_the_edge() {
+        for (of_live, left) in [(0.0, 0.5), (0.3, 0.2), (0.5, 0.0), (0.9, 0.0)] {
+            let budget = RewindBudget::new(BUDGET, Some(BUDGET));
+            let live = LiveUse { on_edge: BUDGET.scaled(of_live), ..LiveUse::default() };
+            let granted = Vec::from_iter((0..600).map(|tick| {
+                assert!(
+                    budget.note_live(at(tick), &STREAM, live) >= Some(BUDGET.scaled(1.0 - left))
+                );
+                budget.grant(at(tick), applicant(tick as u8, true), &CACHED, 1) as u64
+            }));
+            // At worst, all that is granted in 16 s is fetched in 10.
+            let objects = granted.windows(160).map(|it| it.iter().sum::<u64>()).max().unwrap();
+            let share =
+                Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET);
+            assert!((left * 0.9..=left).contains(&share), "{share} beside {of_live}");
+        }
+    }
+
+    /// The most of the budget that a crowd at each of two origins could draw. `tick` comes before each turn.
+    fn most_at_two_origins(tick: impl Fn(Instant, usize, &[RewindBudget; 2])) -> f64 {
+        let pair = [(); 2].map(|()| RewindBudget::new(BUDGET, Some(BUDGET)));
+        pair.iter().for_each(RewindBudget::expect_partner);
+        let granted = Vec::from_iter((0..1_200).map(|turn| {
+            tick(at(turn / 2), turn, &pair);
+            pair[turn % 2].grant(at(turn / 2), applicant(turn as u8, true), &CACHED, 1) as u64
+        }));
+        let objects = granted.windows(320).map(|it| it.iter().sum::<u64>()).max().unwrap();
+        Rate::of(objects * with_overhead(MAX_OBJECT_BYTES), BUDGET_WINDOW).ratio(BUDGET)
+    }
+
+    #[test]
+    fn two_origins_share_one_budget_for_a_replay_whether_or_not_they_hear_each_other() {
+        let parted = most_at_two_origins(|_, _, _| {});
+        assert!((0.7..=SHARE_OFF_AIR).contains(&parted), "{parted}");
+        let heard = most_at_two_origins(|now, turn, pair| {
+            if turn % 20 < 2 {
+                pair[turn % 2].note_partner(now, pair[1 - turn % 2].taken(now));
+            }
+        });
+        assert!((0.7..0.95).contains(&heard), "{heard}");
+    }
+
+    #[test]
+    fn parted_origins_leave_room_for_each_others_live_viewers() {
+        // The first has all the places. Each has those of its own, and half of the rest.
+        let places = [BUDGET.scaled(0.8), Rate::ZERO];
+        let left = std::cell::Cell::new([BUDGET; 2]);
+        let share = most_at_two_origins(|now, turn, pair| {
+            let (side, mut parts) = (turn % 2, left.get());
+            let own = |part: Rate, side: usize| places[side] + part.less(places[0]).scaled(0.5);
+            let for_partner = Some(parts[side].less(own(parts[side], side)));
+            let live = LiveUse { on_edge: places[side], for_partner, ..LiveUse::default() };
+            parts[side] = pair[side].note_live(now, &STREAM, live).unwrap();
+            left.set(parts);
+            let most = |side: usize| own(parts[side], side) + pair[side].taken(now);
+            assert!(most(side) <= own(BUDGET, side) + Rate::kbps(1));
+        });
+        assert!((0.04..=0.1).contains(&share), "{share}");
+    }
+
+    #[test]
+    fn those_who_are_playing_go_before_those_who_seek() {
+        let budget = RewindBudget::new(BUDGET, Some(BUDGET));
+        (0..200).for_each(|nth| _ = budget.grant(at(0), applicant(nth, false), &CACHED, 1));
+        assert_eq!(budget.grant(at(0), applicant(200, false), &CACHED, 1), 0);
+        assert_eq!(budget.grant(at(0), applicant(200, true), &CACHED, 1), 10);
+    }
+
+    #[test]
     fn one_network_that_asks_without_end_leaves_room_for_another() {
         for cost in [CACHED[0], Cost { of_cap: MAX_OBJECT_BYTES, of_edge: 0 }] {
             let budget = RewindBudget::new(BUDGET, Some(BUDGET));
