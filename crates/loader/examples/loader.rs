@@ -102,6 +102,11 @@ impl Loader {
         self.loader.set_root(url);
     }
 
+    #[wasm_bindgen(js_name = guessRoot)]
+    pub fn guess_root(&mut self, url: &str) {
+        self.loader.guess_root(url);
+    }
+
     pub fn assume(&mut self, rate: f64, latency_ms: f64) {
         self.loader.assume(rate, span(latency_ms));
     }

@@ -91,6 +91,8 @@ pub struct Loader {
     options: Options,
     /// The folder that names are relative to.
     root: Option<Address>,
+    /// The playlist may have been redirected from there, unseen.
+    is_root_guessed: bool,
     reader: ItemReader,
     store: Store,
     schedule: Schedule,
@@ -119,6 +121,27 @@ impl Loader {
     /// The folder of this `url` stands for that of the origin's playlist. One at a `blob:` or `data:` address has none.
     pub fn set_root(&mut self, url: &str) {
         self.root = Address::parse(url).map(Address::folder);
+        self.is_root_guessed = false;
+    }
+
+    /// The same, but the player may have been redirected from `url`. The swarm's names then show where to.
+    pub fn guess_root(&mut self, url: &str) {
+        self.set_root(url);
+        self.is_root_guessed = true;
+    }
+
+    /// The root is where a name of the swarm's completes the address of video that the player has asked for.
+    /// Like any other, it is not relied on until a segment in it has agreed with the CDN's.
+    fn find_root(&mut self, newest: (&Address, Option<&Range<u64>>)) {
+        let earlier = self.schedule.last_video().map(|it| (&it.address, it.wanted.range.as_ref()));
+        let (store, mirrors) = (&self.store, &self.options.mirrors);
+        let found = [newest].into_iter().chain(earlier).find_map(|(address, range)| {
+            let has_it = |root: &Address| store.find(&address.names(range, Some(root), mirrors));
+            address.folders().find(|it| has_it(it).is_some())
+        });
+        if found.is_some() {
+            (self.root, self.is_root_guessed) = (found, false);
+        }
     }
 
     /// The player's own estimate of the CDN's `rate` in bit/s, and of its `latency`.
@@ -200,6 +223,9 @@ impl Loader {
     /// The player has asked for this. `None` if it is not at an HTTP address.
     pub fn begin(&mut self, now: Instant, wanted: Wanted) -> Option<LoadId> {
         let address = Address::parse(&wanted.url)?;
+        if self.is_root_guessed && wanted.track.is_main {
+            self.find_root((&address, wanted.range.as_ref()));
+        }
         let Options { mirrors, ignores_query } = &self.options;
         let mut names = address.names(wanted.range.as_ref(), self.root.as_ref(), mirrors);
         names.retain(|name| *ignores_query || !address.may_be_other_video(name));
@@ -281,7 +307,7 @@ impl Loader {
         match misfit {
             Some(Misfit::RangeIgnored) => self.ranges_rest_until = Some(Instant::NEVER),
             Some(Misfit::OtherBytes) => self.proof.has_mismatched |= is_telling,
-            None => {}
+            Some(Misfit::Longer) | None => {}
         }
         self.fetch_whole(now, index)
     }

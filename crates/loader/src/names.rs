@@ -51,6 +51,13 @@ impl Address {
         Self { query: String::new(), ..self }
     }
 
+    /// All the folders that it is in, the outermost first.
+    pub fn folders(&self) -> impl Iterator<Item = Self> {
+        let folder =
+            |(slash, _)| Self { path: self.path[..=slash].into(), ..self.clone() }.folder();
+        self.path.match_indices('/').map(folder)
+    }
+
     /// Our root stands for the origin's, and says nothing of the same folder on another host.
     pub fn path_in(&self, root: &Self, mirrors: &[Mirror]) -> Option<&str> {
         let is_same_host = host_of(&root.origin, mirrors) == host_of(&self.origin, mirrors);

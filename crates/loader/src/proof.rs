@@ -55,9 +55,11 @@ impl Proof {
         for CdnCopy { request, bytes, .. } in &self.copies {
             let Some(object) = request.find(store) else { continue };
             let held = object.held.clone();
-            if bytes.len() != object.total || bytes[held.clone()] != object.bytes[held] {
+            // A longer one that begins alike was still being uploaded when the origin fetched it.
+            let is_telling_of_scope = request.wanted.track.is_main && held.len() > object.total / 2;
+            if bytes.len() < object.total || bytes[held.clone()] != object.bytes[held] {
                 self.has_mismatched |= is_telling(object, request, store);
-            } else if request.wanted.track.is_main && object.held.len() > object.total / 2 {
+            } else if is_telling_of_scope && bytes.len() == object.total {
                 self.proven.insert(0, request.scope.clone());
                 self.proven.truncate(MAX_PROVEN);
             }

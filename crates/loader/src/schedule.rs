@@ -46,6 +46,10 @@ impl Schedule {
         is_repeat || (wanted.track.is_main && wanted.could_rise && is_rate_old)
     }
 
+    pub fn last_video(&self) -> Option<&Request> {
+        self.loaded.iter().find(|it| it.wanted.track.is_main)
+    }
+
     pub fn on_loaded(&mut self, request: Request) {
         self.loaded.push_front(request);
         self.loaded.truncate(REMEMBERED_LOADS);

@@ -23,6 +23,8 @@ pub(crate) struct Splice {
 
 pub(crate) enum Misfit {
     RangeIgnored,
+    /// The origin fetched it before all of it was there.
+    Longer,
     OtherBytes,
 }
 
@@ -63,7 +65,7 @@ impl Splice {
             return None;
         }
         // One byte more shows whether the CDN's begins alike, and is longer.
-        let is_length_open = is_doubtful && end == object.total && !is_byte_range;
+        let is_length_open = end == object.total && !is_byte_range;
         Some(Self {
             asked: start..end + usize::from(is_length_open),
             expected_bytes: end - start,
@@ -77,10 +79,13 @@ impl Splice {
             return Err(Misfit::RangeIgnored);
         }
         let start = self.asked.start;
-        if answer.len() != self.expected_bytes
+        if answer.len() < self.expected_bytes
             || !answer[self.overlap.start - start..].starts_with(&bytes[self.overlap.clone()])
         {
             return Err(Misfit::OtherBytes);
+        }
+        if answer.len() > self.expected_bytes {
+            return Err(Misfit::Longer);
         }
         bytes[start..][..answer.len()].copy_from_slice(answer);
         Ok(())

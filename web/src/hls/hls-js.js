@@ -30,6 +30,6 @@ export function attachToHls(hls, options) {
   config.fLoader = ours;
   hls.on("hlsManifestLoaded", onManifest);
   hls.on("hlsDestroying", onDestroying);
-  onManifest("", hls);
+  if (hls.url) swarm.onSource(hls.url);
   return swarm;
 }

@@ -3,7 +3,7 @@
 import { Load } from "./load.js";
 import { PlayerSwarm } from "./swarm.js";
 
-/** @typedef {{player: any, engine: import("./engine.js").Engine, stream: any, segment: any}} Note */
+/** @typedef {{player: any, engine: import("./engine.js").Engine, stream: any, segment: any, connectionTimeout?: number}} Note */
 
 /** @type {WeakMap<object, Note>} By request. Plugins are for the whole page, so ours passes on any that has none. */
 const notes = new WeakMap();
@@ -65,6 +65,12 @@ function httpPlugin(shaka) {
   return (uri, request, type, onProgress, onHeaders, config) => {
     const note = notes.get(request);
     if (!note) return standard(uri, request, type, onProgress, onHeaders, config);
+    // Shaka would count the wait for the swarm as the CDN's. It reads its limit after this call.
+    const limitMs = (note.connectionTimeout ??= request.retryParameters.connectionTimeout);
+    request.retryParameters = { ...request.retryParameters, connectionTimeout: 0 };
+    /** @type {(code: number) => unknown} */
+    const errorOf = (code) =>
+      new shaka.util.Error(Severity.RECOVERABLE, Category.NETWORK, code, uri, type);
     /** @type {any} */
     let download;
     /** @type {(changes: object, progress: Function, headers: Function) => Promise<any>} */
@@ -75,8 +81,19 @@ function httpPlugin(shaka) {
         answered = performance.now();
         headers(received);
       };
-      download = standard(uri, { ...request, ...changes }, type, progress, onAnswer, config);
-      const response = await download.promise;
+      let isOverdue = false;
+      const giveUp = () => ((isOverdue = true), download.abort());
+      const timer = limitMs ? setTimeout(giveUp, limitMs) : undefined;
+      const onBytes = (/** @type {unknown[]} */ ...details) => {
+        clearTimeout(timer);
+        progress(...details);
+      };
+      download = standard(uri, { ...request, ...changes }, type, onBytes, onAnswer, config);
+      const response = await download.promise
+        .catch((/** @type {unknown} */ error) => {
+          throw isOverdue ? errorOf(Code.TIMEOUT) : error;
+        })
+        .finally(() => clearTimeout(timer));
       return {
         response,
         timing: { latencyMs: answered - began, transferMs: performance.now() - answered },
@@ -90,15 +107,7 @@ function httpPlugin(shaka) {
         reject(error);
       };
       abort = () => {
-        fail(
-          new shaka.util.Error(
-            Severity.RECOVERABLE,
-            Category.NETWORK,
-            Code.OPERATION_ABORTED,
-            uri,
-            type,
-          ),
-        );
+        fail(errorOf(Code.OPERATION_ABORTED));
         download?.abort();
       };
       const load = new Load(note.engine, describe(uri, note), {
@@ -191,6 +200,6 @@ export function attachToShaka(
   networking.registerResponseFilter(onResponse);
   player.addEventListener("unloading", onUnloading);
   const source = player.getAssetUri();
-  if (source) swarm.onSource(source, source);
+  if (source) swarm.onSource(source);
   return swarm;
 }

@@ -91,17 +91,18 @@ export class PlayerSwarm {
   }
 
   /**
-   * The player was given the address `source`, and its playlist came from `url`.
+   * The player was given the address `source`, and its playlist came from `url`, if that was seen.
    * @param {string} source
-   * @param {string} url
+   * @param {string} [url]
    */
   onSource(source, url) {
     // A link is for one stream, and another stream's segments may have the same names.
     // Two streams' addresses may differ only in their hosts, or in their queries.
     const { href } = new URL(source, document.baseURI);
     if (href !== (this.#source ??= href)) return this.destroy();
-    const root = new URL(this.#options.mediaRoot ?? url, document.baseURI).href;
-    this.engine.whenReady((core) => core.setRoot(root));
+    const known = this.#options.mediaRoot ?? url;
+    const root = new URL(known ?? source, document.baseURI).href;
+    this.engine.whenReady((core) => (known ? core.setRoot(root) : core.guessRoot(root)));
   }
 
   #review() {

@@ -48,7 +48,7 @@ fn a_swarm_that_has_brought_nothing_is_waited_for_only_while_it_is_being_joined_
 
 #[test]
 fn with_no_time_left_only_the_missing_end_or_beginning_is_fetched() {
-    for (held, range) in [(0..60_000, 59_744..100_000), (40_000..LEN, 0..40_256)] {
+    for (held, range) in [(0..60_000, 59_744..100_001), (40_000..LEN, 0..40_256)] {
         let (mut rig, bytes) = (Rig::proven(false), noise(LEN));
         rig.bring(&name_of("/1.ts"), &bytes, held);
         assert!(rig.load(segment(""), &bytes) == bytes);
@@ -237,4 +237,13 @@ fn a_download_beside_the_swarm_moves_the_cdns_rate_only_as_far_as_it_must() {
     };
     let downloads = [(250_000, 0), (250_000, 250_000), (125_000, 250_000), (1_000_000, 250_000)];
     assert_eq!(downloads.map(|(bytes, swarm)| rate_after(bytes, swarm)), [2e6, 4e6, 3e6, 8e6]);
+}
+
+#[test]
+fn a_segment_that_the_origin_had_only_part_of_is_played_whole_and_is_no_reason_to_leave() {
+    let bytes = noise(LEN);
+    for mut rig in [Rig::proven(false), Rig::new(Options::default())] {
+        rig.bring(&name_of("/1.ts"), &bytes[..40_000], 0..24_000);
+        assert!(rig.load(segment(""), &bytes) == bytes && !rig.loader.has_mismatched());
+    }
 }

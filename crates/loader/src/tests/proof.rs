@@ -104,3 +104,15 @@ fn a_swarm_that_is_not_yet_trusted_is_not_waited_for_and_is_compared_when_it_has
     player.bring("/b/1.ts", &bytes);
     assert!(player.saves_on("/b/2.ts", 0));
 }
+
+#[test]
+fn a_loader_that_missed_its_playlists_redirection_finds_the_root_and_still_proves_it() {
+    for guess in ["/go/b/master.m3u8", "/master.m3u8"] {
+        let mut player = Player::new(Some("/b/"));
+        player.root = "/token/b/";
+        player.rig.loader.guess_root(&format!("{CDN}{guess}"));
+        assert!(!player.saves_on("/token/b/video/1.ts", 0));
+        assert!(player.saves_on("/token/b/video/2.ts", 0));
+        assert!(player.keeps_to_its_match("/token/b/video/3.ts", 0));
+    }
+}

@@ -95,6 +95,16 @@ impl Pacer {
         track.queue.push_back(object);
     }
 
+    /// Sends no more of a track's object with this `digest`, so that no viewer takes it for whole.
+    pub fn abandon(&mut self, track: usize, digest: [u8; 8]) {
+        let track = self.tracks.entry(track).or_default();
+        track.overdue.take_if(|(it, _)| it.digest == digest);
+        if track.queue.front().is_some_and(|it| it.digest == digest) {
+            track.pop();
+        }
+        track.queue.retain(|it| it.digest != digest);
+    }
+
     /// Whether everything pushed has been given out.
     pub fn is_empty(&self) -> bool {
         self.tracks.values().all(|track| track.queue.is_empty() && track.overdue.is_none())

@@ -1,19 +1,19 @@
 //! An HTTP client that keeps its connections and its cookies, and goes only where a playlist may send it.
 
 use std::io::Read;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio_rustls::rustls::crypto::ring;
 use ureq::http::{HeaderName, Response, StatusCode, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
-use ureq::unversioned::transport::{
-    ConnectProxyConnector, Connector, Either, RustlsConnector, Transport,
-};
+use ureq::unversioned::transport::{ConnectProxyConnector, Connector, RustlsConnector};
 use ureq::{Agent, Body};
 use url::Url;
 
 use super::playlist::NotAPlaylist;
+use super::transport::{Meter, MeteredConnector};
 use super::{Cookies, ScopedResolver};
 
 /// A day's rewind window of 2 s segments.
@@ -52,6 +52,15 @@ impl From<ureq::Error> for FetchError {
     }
 }
 
+/// How long a request may take.
+#[derive(Clone, Copy, Debug)]
+pub enum Patience {
+    /// Up to the last byte of its body.
+    InAll(Duration),
+    /// Between two signs of life. Whoever reads its body may pause for as long as they like.
+    OfSilence(Duration),
+}
+
 /// Clones share connections and cookies.
 #[derive(Clone)]
 pub struct Client {
@@ -60,11 +69,12 @@ pub struct Client {
 }
 
 impl Client {
-    /// Trusts the certificates in the file that `SSL_CERT_FILE` names, or else Mozilla's. It dials by `tcp`.
-    pub fn new(
+    /// Trusts the certificates in the file that `SSL_CERT_FILE` names, or else Mozilla's.
+    /// Each connection is given a `meter`.
+    pub fn new<M: Meter>(
         resolver: ScopedResolver,
         cookies: Cookies,
-        tcp: impl Connector<Either<(), Box<dyn Transport>>>,
+        meter: impl Fn(SocketAddr) -> M + Send + Sync + 'static,
     ) -> Self {
         let pem = std::env::var_os("SSL_CERT_FILE").and_then(|path| std::fs::read(path).ok());
         let roots = pem.map_or(RootCerts::WebPki, |pem| {
@@ -83,7 +93,7 @@ impl Client {
             .max_redirects(0)
             .http_status_as_error(false);
         let connector = ().chain(ConnectProxyConnector::default());
-        let connector = connector.chain(tcp).chain(RustlsConnector::default());
+        let connector = connector.chain(MeteredConnector(meter)).chain(RustlsConnector::default());
         Self { agent: Agent::with_parts(config.build(), connector, resolver), cookies }
     }
 
@@ -93,20 +103,16 @@ impl Client {
         &self,
         url: &Url,
         headers: impl Fn(&Url) -> Vec<(HeaderName, String)>,
-        timeout: Duration,
+        patience: Patience,
     ) -> Result<(Response<Body>, Url), FetchError> {
         let (mut url, began) = (url.clone(), Instant::now());
         for _ in 0..=MAX_REDIRECTIONS {
-            let left = timeout.checked_sub(began.elapsed()).ok_or(FetchError::Timeout)?;
-            let mut request =
-                self.agent.get(url.as_str()).config().timeout_global(Some(left)).build();
-            for (name, value) in headers(&url) {
-                request = request.header(name, value);
-            }
-            if let Some(cookies) = self.cookies.header_for(&url) {
-                request = request.header(header::COOKIE, cookies);
-            }
-            let response = request.call()?;
+            let call = |is_fresh| self.call(&url, headers(&url), (patience, began), is_fresh);
+            // A server may close a kept connection just as it is used. Players then ask again too.
+            let response = call(false).or_else(|error| match error {
+                FetchError::Connection(_) => call(true),
+                other => Err(other),
+            })?;
             let values =
                 |name| response.headers().get_all(name).iter().filter_map(|it| it.to_str().ok());
             values(header::SET_COOKIE).for_each(|it| self.cookies.set(it, &url));
@@ -118,6 +124,34 @@ impl Client {
             _ = read_body(response, MAX_REDIRECTION_BYTES);
         }
         Err(FetchError::Redirection)
+    }
+
+    /// One exchange of a request that `began` then, on a new connection if it `is_fresh`.
+    fn call(
+        &self,
+        url: &Url,
+        headers: Vec<(HeaderName, String)>,
+        (patience, began): (Patience, Instant),
+        is_fresh: bool,
+    ) -> Result<Response<Body>, FetchError> {
+        let config = self.agent.get(url.as_str()).config();
+        let config = match patience {
+            Patience::InAll(limit) => config.timeout_global(Some(
+                limit.checked_sub(began.elapsed()).ok_or(FetchError::Timeout)?,
+            )),
+            Patience::OfSilence(limit) => config
+                .timeout_resolve(Some(limit))
+                .timeout_connect(Some(limit))
+                .timeout_per_write(Some(limit))
+                .timeout_per_read(Some(limit)),
+        };
+        let mut request =
+            if is_fresh { config.max_idle_age(Duration::ZERO) } else { config }.build();
+        let cookies = self.cookies.header_for(url).map(|it| (header::COOKIE, it));
+        for (name, value) in headers.into_iter().chain(cookies) {
+            request = request.header(name, value);
+        }
+        Ok(request.call()?)
     }
 }
 

@@ -4,14 +4,13 @@ use std::time::Duration;
 
 use ureq::Body;
 use ureq::http::{HeaderName, Response, header};
-use ureq::unversioned::transport::TcpConnector;
 use url::{Origin, Url};
 
 use crate::player::Request;
-use crate::upstream::{Client, Cookies, FetchError, ScopedResolver};
+use crate::upstream::{Client, Cookies, FetchError, Patience, ScopedResolver};
 
 /// Players give up sooner, and ask again. This only frees the connection.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Patience = Patience::OfSilence(Duration::from_secs(30));
 /// A player of low-latency HLS adds these to wait for a part. `_HLS_skip` is left out, since we must see every entry.
 const DIRECTIVES: [&str; 2] = ["_HLS_msn", "_HLS_part"];
 
@@ -23,8 +22,7 @@ pub struct Cdn {
 
 impl Cdn {
     pub fn new(playlist: &Url) -> Self {
-        let client =
-            Client::new(ScopedResolver::new(playlist), Cookies::default(), TcpConnector::default());
+        let client = Client::new(ScopedResolver::new(playlist), Cookies::default(), |_| ());
         Self { client, home: playlist.origin() }
     }
 
@@ -49,7 +47,7 @@ impl Cdn {
         url: &Url,
         range: Option<&str>,
         request: &Request,
-        patience: Duration,
+        patience: Patience,
     ) -> Result<Response<Body>, FetchError> {
         let headers = |to: &Url| {
             let mut headers = self.headers(to, request);

@@ -126,13 +126,15 @@ impl Shared {
     }
 
     fn serve(&self, stream: TcpStream, request: &Request) -> io::Result<()> {
+        // A player may pause for as long as it likes, in the middle of a segment too.
+        stream.set_write_timeout(None)?;
         let reply = Reply::new(stream, request);
         let Resource::Proxied(target) = &request.resource else { return reply.fail(404) };
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         if self.links.is_entry(path) {
             return self.serve_playlist(reply, &self.settings.playlist, query);
         }
-        match self.links.open(path) {
+        match self.links.open(query) {
             Some((Kind::Playlist, url)) => self.serve_playlist(reply, &url, query),
             Some((Kind::File, url)) => segment::serve(self, reply, &url),
             None => reply.fail(404),
@@ -156,7 +158,11 @@ impl Shared {
             Ok(read) => read,
             Err(error) => return reply.fail_for(&error),
         };
-        let ours = rewrite::rewrite(&text, &source, &playlist.variables, &self.links);
+        // A player loads a multivariant playlist once, and may use any of its addresses at any time.
+        let namer = playlist.variants.is_empty().then_some(url);
+        let link = |kind, named: &Url| self.links.target_of(clock::now(), kind, named, namer);
+        let ours = rewrite::rewrite(&text, &source, &playlist.variables, link);
+        self.links.forget_dropped(clock::now(), url);
         let mut state = self.state.lock();
         let is_entry = *url == self.settings.playlist;
         if is_entry {

@@ -2,7 +2,7 @@
 
 use url::Url;
 
-use super::links::{Kind, Links};
+use super::links::Kind;
 use crate::upstream::playlist::{Variables, fill_in};
 
 /// Variables are filled in here, since the player has not the addresses that they may come from.
@@ -15,13 +15,16 @@ const NAME_PLAYLISTS: [&str; 4] = [
     "#EXT-X-RENDITION-REPORT",
 ];
 
-/// The playlist that came from `source` as `text`, and has these `variables`.
-pub fn rewrite(text: &str, source: &Url, variables: &Variables, links: &Links) -> String {
+/// The playlist that came from `source` as `text`, and has these `variables`. `link` gives our address for one of its own.
+pub fn rewrite(
+    text: &str,
+    source: &Url,
+    variables: &Variables,
+    link: impl Fn(Kind, &Url) -> String,
+) -> String {
     // With no kind, the player fetches it by itself. So it does an address that is not HTTP, as DRM's are.
     let local = |uri: &str, kind: Option<Kind>| match (source.join(uri), kind) {
-        (Ok(url), Some(kind)) if matches!(url.scheme(), "http" | "https") => {
-            links.path_of(kind, &url)
-        }
+        (Ok(url), Some(kind)) if matches!(url.scheme(), "http" | "https") => link(kind, &url),
         (Ok(url), None) if Url::parse(uri).is_err() => url.into(),
         _ => uri.to_owned(),
     };

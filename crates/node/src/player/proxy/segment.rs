@@ -16,10 +16,10 @@ use super::reply::Reply;
 use super::shared::{Shared, State};
 use crate::clock;
 use crate::player::request::{Method, Request};
-use crate::upstream::{FetchError, read_body};
+use crate::upstream::{FetchError, Patience, read_body};
 
 /// The player hears nothing meanwhile, and must not give up before the whole can be tried.
-const RANGE_PATIENCE: Duration = Duration::from_secs(3);
+const RANGE_PATIENCE: Patience = Patience::InAll(Duration::from_secs(3));
 const CHUNK_BYTES: usize = 32 << 10;
 /// Pacing stops when the player has only this much in hand.
 const PACING_RESERVE: TimeDelta = TimeDelta::secs(1);
@@ -59,13 +59,8 @@ pub fn serve(shared: &Shared, mut reply: Reply, url: &Url) -> io::Result<()> {
         let (wanted, place) =
             listings.find(url, range.clone()).filter(|_| reply.request.method == Method::Get)?;
         let has_choice = listings.bandwidths().len() > 1;
-        Some((
-            loader.begin(now, wanted)?,
-            place,
-            range,
-            playheads.needed_at(now, &place),
-            has_choice,
-        ))
+        let needed_at = playheads.needed_at(now, &place);
+        Some((loader.begin(now, wanted)?, place, range, needed_at, has_choice))
     };
     let begun = begin(&mut shared.state.lock(), clock::now());
     let Some((id, place, range, needed_at, has_choice)) = begun else {
@@ -74,7 +69,13 @@ pub fn serve(shared: &Shared, mut reply: Reply, url: &Url) -> io::Result<()> {
         return Ok(());
     };
     let _cancelling = Cancelling(shared, id);
-    let poll = || shared.state.lock().loader.poll(clock::now(), id, needed_at - clock::now());
+    let hold_ends = reply.request.user_agent.longest_hold.map(|it| clock::now() + it);
+    let poll = || {
+        let now = clock::now();
+        let is_over = hold_ends.is_some_and(|it| now >= it);
+        let until_needed = if is_over { TimeDelta::ZERO } else { needed_at - now };
+        shared.state.lock().loader.poll(now, id, until_needed)
+    };
     let status = if range.is_some() { 206 } else { 200 };
     let mut step = poll();
     loop {

@@ -33,10 +33,16 @@ fn answer(head: &str) -> (&'static str, Vec<u8>) {
         ("/live/video/gone.ts", _) => ("404 Not Found", Vec::new()),
         (_, Some((first, last))) => (
             "206 Partial Content",
-            content(path)[first.parse().unwrap()..=last.parse().unwrap()].into(),
+            content(path)[first.parse().unwrap()..=last.parse::<usize>().unwrap().min(LEN - 1)]
+                .into(),
         ),
         (_, None) => ("200 OK", content(path)),
     }
+}
+
+/// As another proxy would write it.
+fn link(kind: Kind, url: &Url) -> String {
+    Links::new([0; 32]).target_of(Instant::ZERO, kind, url, None)
 }
 
 struct Rig {
@@ -47,6 +53,7 @@ struct Rig {
     asked: Arc<Mutex<Vec<String>>>,
     /// The proxy's paths for the key and the segments.
     paths: Vec<String>,
+    player: &'static str,
 }
 
 impl Rig {
@@ -73,7 +80,8 @@ impl Rig {
             }
         });
         let proxy = Proxy::start(local, &Site::new(format!("{url}/old.m3u8")), Vec::new()).unwrap();
-        let mut rig = Self { proxy, address, cdn: url, asked, paths: Vec::new() };
+        let mut rig =
+            Self { proxy, address, cdn: url, asked, paths: Vec::new(), player: "a player" };
         let paths_in = |path: &str| {
             let text = String::from_utf8(rig.get(path).1).unwrap();
             Vec::from_iter(
@@ -88,7 +96,7 @@ impl Rig {
     /// The head and the body.
     fn get(&self, path: &str) -> (String, Vec<u8>) {
         let (mut stream, mut bytes) = (TcpStream::connect(self.address).unwrap(), Vec::new());
-        write!(stream, "GET {path} HTTP/1.1\r\nUser-Agent: a player\r\n\r\n").unwrap();
+        write!(stream, "GET {path} HTTP/1.1\r\nUser-Agent: {}\r\n\r\n", self.player).unwrap();
         stream.read_to_end(&mut bytes).unwrap();
         let body = bytes.split_off(bytes.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
         (String::from_utf8(bytes).unwrap(), body)
@@ -139,16 +147,15 @@ fn with_no_swarm_playlists_keys_segments_and_refusals_pass_through() {
 #[test]
 fn it_fetches_nothing_that_the_playlist_has_not_named() {
     let rig = Rig::new();
-    let unnamed =
-        Links::new([0; 32]).path_of(Kind::File, &format!("{}/private", rig.cdn).parse().unwrap());
+    let unnamed = link(Kind::File, &format!("{}/private", rig.cdn).parse().unwrap());
     let (theirs, ours) =
-        (Vec::from_iter(unnamed.split('/')), Vec::from_iter(rig.paths[0].split('/')));
-    let grafted = format!("/via/{}/{}/key", ours[2], theirs[3]);
-    for path in [&unnamed, &grafted, "/stream.m3u8", "/via/AAAA/stream.m3u8", "/via/"] {
+        (unnamed.split_once('=').unwrap().1, rig.paths[0].split_once('=').unwrap().1);
+    let [grafted, bare] = [&theirs[44..], ""].map(|it| format!("/via/key?to={}{it}", &ours[..44]));
+    for path in [&unnamed, &grafted, &bare, "/stream.m3u8", "/via/AAAA/stream.m3u8", "/via/"] {
         assert!(rig.get(path).0.starts_with("HTTP/1.1 404"), "{path}");
     }
     assert!(rig.asked.lock().is_empty());
-    rig.get(&format!("{}/../private?other=video", rig.paths[0]));
+    rig.get(&format!("{}&other=video", rig.paths[0].replace('?', "/../private?")));
     assert!(rig.asked.lock()[0].starts_with("GET /key HTTP"));
 }
 
@@ -236,9 +243,8 @@ fn each_discontinuity_begins_a_timeline_though_the_server_does_not_count_them() 
 
 #[test]
 fn only_the_addresses_that_the_proxy_can_fetch_are_changed() {
-    let (links, source) =
-        (Links::new([0; 32]), Url::parse("https://cdn.example/live/master.m3u8").unwrap());
-    let local = |kind, name| links.path_of(kind, &source.join(name).unwrap());
+    let source = Url::parse("https://cdn.example/live/master.m3u8").unwrap();
+    let local = |kind, name| link(kind, &source.join(name).unwrap());
     let same = "#EXT-X-KEY:METHOD=SAMPLE-AES-CTR,URI=\"data:text/plain;base64,AA==\",KEYFORMAT=\"urn:uuid:1\"\n\
         #EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"skd://key,1\"\n\
         #EXT-X-KEY:METHOD=SAMPLE-AES,URI=\"https://licence.example/\",KEYFORMAT=\"com.example\"\n\
@@ -266,6 +272,101 @@ fn only_the_addresses_that_the_proxy_can_fetch_are_changed() {
             "#EXT-X-DATERANGE:X-ASSET-URI=\"https://cdn.example/live/ad.m3u8\"\n".into(),
         ),
     ] {
-        assert_eq!(rewrite::rewrite(theirs, &source, &Default::default(), &links), ours);
+        assert_eq!(rewrite::rewrite(theirs, &source, &Default::default(), link), ours);
     }
+}
+
+#[test]
+fn a_segments_path_stays_the_same_when_its_token_or_its_host_changes() {
+    let targets = ["https://a.example/live/1.ts?token=1", "https://b.example/x/live/1.ts?token=2"]
+        .map(|it| link(Kind::File, &it.parse().unwrap()));
+    assert!(targets.iter().all(|it| it.starts_with("/via/1.ts?")) && targets[0] != targets[1]);
+}
+
+#[test]
+fn a_long_address_is_shortened_and_works_while_its_playlist_has_it() {
+    let (links, at) = (Links::new([0; 32]), |it| Instant::ZERO + TimeDelta::secs(it));
+    let url =
+        |name| Url::parse(&format!("https://cdn.example/{name}?{}", "t".repeat(9_000))).unwrap();
+    let named = [
+        ("0.ts", Some(url("v"))),
+        ("1.ts", Some(url("v"))),
+        ("0.aac", Some(url("a"))),
+        ("v", None),
+    ];
+    let targets =
+        named.map(|(name, by)| links.target_of(at(0), Kind::File, &url(name), by.as_ref()));
+    let opened = || targets.each_ref().map(|it| Some(links.open(it.split_once('?')?.1)?.1));
+    assert!(targets.iter().all(|it| it.len() < 100) && opened()[0] == Some(url("0.ts")));
+    links.target_of(at(600), Kind::File, &url("1.ts"), Some(&url("v")));
+    links.forget_dropped(at(600), &url("v"));
+    assert_eq!(opened().map(|it| it.is_some()), [false, true, true, true]);
+}
+
+/// A proxy, and its address, for a CDN whose `n`th connection is answered by `serve(n, ..)`.
+fn before(serve: fn(usize, TcpStream)) -> (Proxy, SocketAddr, Url) {
+    let [cdn, local] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let (url, address) =
+        (format!("http://{}/", cdn.local_addr().unwrap()), local.local_addr().unwrap());
+    thread::spawn(move || {
+        cdn.incoming().flatten().enumerate().for_each(|(nth, it)| serve(nth, it))
+    });
+    (Proxy::start(local, &Site::new(&url), Vec::new()).unwrap(), address, url.parse().unwrap())
+}
+
+fn read_request(stream: &TcpStream) {
+    BufReader::new(stream).lines().map_while(Result::ok).find(String::is_empty);
+}
+
+fn ask_for_file((proxy, address, url): &(Proxy, SocketAddr, Url)) -> TcpStream {
+    let target = proxy.shared.links.target_of(clock::now(), Kind::File, url, None);
+    let mut stream = TcpStream::connect(address).unwrap();
+    write!(stream, "GET {target} HTTP/1.1\r\n\r\n").unwrap();
+    stream
+}
+
+#[test]
+fn a_request_that_meets_the_closing_of_a_kept_connection_is_made_again() {
+    let rig = before(|_, mut stream| {
+        read_request(&stream);
+        _ = stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 5\r\n\r\nvideo");
+        read_request(&stream);
+    });
+    for _ in 0..3 {
+        assert!(io::read_to_string(ask_for_file(&rig)).unwrap().ends_with("video"));
+    }
+}
+
+#[test]
+fn a_player_that_pauses_within_a_segment_gets_all_of_it() {
+    const LARGE: u64 = 32 << 20;
+    let rig = before(|_, mut stream| {
+        read_request(&stream);
+        _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {LARGE}\r\n\r\n");
+        _ = io::copy(&mut io::repeat(0).take(LARGE), &mut stream);
+    });
+    let mut stream = ask_for_file(&rig);
+    // A write that has sent part of its bytes is given the limit afresh.
+    thread::sleep(super::super::listener::WRITE_TIMEOUT * 5 / 2);
+    assert!(io::copy(&mut stream, &mut io::sink()).unwrap() > LARGE);
+}
+
+#[test]
+fn vlc_is_not_kept_waiting_for_the_swarm_however_much_it_has_in_hand() {
+    let rig = Rig { player: "VLC/3.0.21 LibVLC/3.0.21", ..Rig::new() };
+    rig.bring(0, 0..LEN);
+    rig.plays(0);
+    let far_ahead = Place { played_if_first: TimeDelta::secs(60), ..place(0) };
+    rig.proxy.shared.state.lock().playheads = Playheads::default();
+    rig.proxy.shared.state.lock().playheads.on_delivered(clock::now(), far_ahead);
+    rig.bring(1, 0..1_000);
+    let head = thread::scope(|scope| {
+        let player = scope.spawn(|| rig.plays(1));
+        for nth in (1..50).take_while(|_| !player.is_finished()) {
+            thread::sleep(std::time::Duration::from_millis(100));
+            rig.bring(1, 1_000 * nth..1_000 * (nth + 1));
+        }
+        player.join().unwrap()
+    });
+    assert!(!head.contains("Swarmcast-Waiting"), "{head}");
 }

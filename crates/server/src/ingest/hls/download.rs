@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use swarmcast_media::objects::{Object, Reading};
+use swarmcast_media::ts::{PACKET_BYTES, SYNC};
 
 use super::playlist::{Entry, Map};
 use super::timing::{MAX_POLL_INTERVAL, POLLS_PER_ENTRY};
@@ -82,6 +83,7 @@ pub fn is_doubtful(entry: &Entry, bytes: &[u8], reading: Reading) -> bool {
     const AES_BLOCK_BYTES: usize = 16;
     match reading {
         _ if entry.is_encrypted => bytes.is_empty() || !bytes.len().is_multiple_of(AES_BLOCK_BYTES),
+        _ if bytes.starts_with(&[SYNC]) && !bytes.len().is_multiple_of(PACKET_BYTES) => true,
         Reading::Timed(span) => span.is_shorter_than(entry.duration),
         Reading::Untimed => false,
         Reading::Unknown => true,

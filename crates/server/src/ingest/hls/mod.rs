@@ -22,7 +22,6 @@ mod saver_tests;
 mod tests;
 mod timing;
 mod track;
-mod transport;
 mod upstream;
 mod wants;
 
@@ -202,6 +201,10 @@ impl Following {
             let track = shown(&self.plan.tracks[number]);
             match event {
                 Event::Object(object) => self.pacer.push(number, object),
+                Event::Changed(digest) => {
+                    self.pacer.abandon(number, digest);
+                    notices.push(describe_trouble(&self.plan.tracks[number], &Problem::Spoilt));
+                }
                 Event::Jumped => notices.push(format!(
                     "{track} has jumped, as when a packager starts again; following it from its end."
                 )),

@@ -456,6 +456,20 @@ fn a_segment_that_comes_cut_short_after_a_sound_one_is_not_sent_to_viewers() {
 }
 
 #[test]
+fn a_segment_that_grows_after_it_was_fetched_is_never_sent_to_its_end() {
+    let mut rig = Rig::start(None);
+    rig.put_master("a");
+    // The server has only a part for the first request, and says that it has more to the second.
+    rig.put("/live/a-0.ts", "200 OK", vec![1; 32_768]);
+    rig.put("/live/a-0.ts bytes=32767-32768", "206 Partial Content", [1, 1]);
+    let text = segments("a-N.ts", 0..1).replace(":4", ":10");
+    rig.put("/live/a.m3u8", "200 OK", format!("#EXTM3U\n{text}"));
+    rig.expect_notice("cut short");
+    rig.carry("a", 1);
+    assert_eq!(whole_objects(&rig.stream).len(), 1);
+}
+
+#[test]
 fn a_fresh_token_for_a_troubled_variant_does_not_start_the_others_again() {
     let mut rig = Rig::start(None);
     let put_master = |rig: &Rig, token: &str| {

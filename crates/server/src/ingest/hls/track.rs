@@ -22,6 +22,10 @@ use crate::clock;
 
 /// RFC 8216 asks for a new segment every one and a half target durations.
 const STALE_TARGETS: f64 = 2.5;
+/// A segment's length is checked after this share of its duration. The pacer takes at least 0.8 of it. See journal 7410.
+const CHECKED_AFTER: f64 = 0.6;
+/// Whatever duration a playlist states.
+const LATEST_CHECK: Duration = Duration::from_secs(10);
 
 /// What is wrong with a track.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +58,8 @@ pub enum Problem {
 /// What a track's thread reports.
 pub enum Event {
     Object(Object),
+    /// The server's copy of the object with this digest has another length by now.
+    Changed([u8; 8]),
     /// The playlist did not follow on from the last.
     Jumped,
     /// The playlist has an unreadable line, of a kind that it has not had before.
@@ -211,8 +217,25 @@ impl Track {
         if std::mem::replace(&mut self.was_sound, is_sound && entry.part == 0) && !is_sound {
             return Err(Problem::Spoilt);
         }
+        let (digest, len) = (object.digest, object.bytes.len() as u64);
         self.send(Event::Object(object));
+        // A playlist that gives a range has given the length.
+        if entry.part == 0 && entry.range.is_none() && len > 0 {
+            self.check_length_later(entry, digest, len);
+        }
         if is_slow { Err(Problem::Slow) } else { Ok(()) }
+    }
+
+    /// A server may list a segment that is still being uploaded, and nothing in an encrypted one shows that.
+    fn check_length_later(&self, entry: &Entry, digest: [u8; 8], len: u64) {
+        let (upstream, events, number) = (self.upstream.clone(), self.events.clone(), self.number);
+        let (url, pause) = (entry.url.clone(), entry.duration.mul_f64(CHECKED_AFTER));
+        thread::spawn(move || {
+            thread::sleep(pause.min(LATEST_CHECK));
+            if upstream.has_other_length(&url, len, PLAYLIST_TIMEOUT) {
+                _ = events.send((number, Event::Changed(digest)));
+            }
+        });
     }
 
     fn send(&self, event: Event) -> bool {

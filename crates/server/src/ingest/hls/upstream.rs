@@ -1,21 +1,37 @@
 //! Fetching from the broadcaster's HLS server.
 
+use std::net::TcpStream;
 use std::ops::Range;
 use std::time::Duration;
 
 pub use swarmcast_node::upstream::FetchError;
-use swarmcast_node::upstream::{Client, Cookies, MAX_PLAYLIST_BYTES, ScopedResolver, read_body};
+use swarmcast_node::upstream::{
+    Client, Cookies, MAX_PLAYLIST_BYTES, Meter, Patience, ScopedResolver, read_body,
+};
 use ureq::Body;
 use ureq::http::{Response, StatusCode, header};
 use url::Url;
 
 use super::playlist::{Playlist, Variables};
-use super::transport::MeteredConnector;
 use crate::Egress;
+use crate::tcp::SentMeter;
 
 /// An HTTP client whose bytes count against the cap.
 #[derive(Clone)]
 pub struct Upstream(Client);
+
+/// Counts a connection against the cap. See journal 287.
+struct Capped(SentMeter);
+
+impl Meter for Capped {
+    fn wait_for_allowance(&mut self) {
+        self.0.pause_while_in_debt();
+    }
+
+    fn settle(&mut self, stream: &TcpStream) {
+        self.0.settle_for_encoder(stream);
+    }
+}
 
 /// What a server sent when it was asked for a range.
 pub enum Answer {
@@ -25,7 +41,8 @@ pub enum Answer {
 
 impl Upstream {
     pub fn new(resolver: ScopedResolver, cookies: Cookies, egress: Egress) -> Self {
-        Self(Client::new(resolver, cookies, MeteredConnector(egress)))
+        let meter = move |address| Capped(SentMeter::for_upstream(egress.clone(), address));
+        Self(Client::new(resolver, cookies, meter))
     }
 
     /// The playlist at `url`, and where it came from after any redirection.
@@ -70,6 +87,17 @@ impl Upstream {
         read_body(response, limit as u64).map(if is_range { Answer::Range } else { Answer::All })
     }
 
+    /// Whether the server says that the file at `url` no longer has this `len`. No body is downloaded for it.
+    pub fn has_other_length(&self, url: &Url, len: u64, timeout: Duration) -> bool {
+        match self.get(url, Some(&(len - 1..len + 1)), timeout) {
+            Ok((response, _)) if response.status() == StatusCode::PARTIAL_CONTENT => {
+                read_body(response, 2).is_ok_and(|last| last.len() != 1)
+            }
+            Ok((response, _)) => response.body().content_length().is_some_and(|it| it != len),
+            Err(error) => error == FetchError::Status(StatusCode::RANGE_NOT_SATISFIABLE),
+        }
+    }
+
     /// A good answer, and where it came from.
     fn get(
         &self,
@@ -84,7 +112,7 @@ impl Upstream {
             ],
             None => Vec::new(),
         };
-        let (response, source) = self.0.get(url, headers, timeout)?;
+        let (response, source) = self.0.get(url, headers, Patience::InAll(timeout))?;
         match response.status() {
             StatusCode::OK | StatusCode::PARTIAL_CONTENT => Ok((response, source)),
             status => Err(FetchError::Status(status)),

@@ -1,22 +1,35 @@
-//! TCP for the HTTP client, with all that it sends counted against the cap. See journal 287.
+//! TCP for the HTTP client, in place of its own, which tries one address at a time and hides its socket.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ureq::unversioned::transport::{
     Buffers, ConnectionDetails, Connector, Either, LazyBuffers, NextTimeout, Transport,
 };
 
-use crate::Egress;
-use crate::tcp::SentMeter;
+use super::dial::dial;
 
-/// In place of the client's own, whose socket we could not ask what it has sent.
-pub struct MeteredConnector(pub Egress);
+/// For a request that has no limit of its own.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub struct MeteredTransport {
+/// Counts what one connection sends. A viewer, which has no cap to keep to here, uses `()`.
+pub trait Meter: Send + Sync + 'static {
+    /// Is called before each read, which sends acknowledgements.
+    fn wait_for_allowance(&mut self) {}
+
+    /// Is called after whatever may have sent something.
+    fn settle(&mut self, _stream: &TcpStream) {}
+}
+
+impl Meter for () {}
+
+/// Its function makes the [`Meter`] for each address that is tried.
+pub(super) struct MeteredConnector<F>(pub F);
+
+pub(super) struct MeteredTransport<M: Meter> {
     stream: TcpStream,
-    meter: SentMeter,
+    meter: M,
     buffers: LazyBuffers,
 }
 
@@ -35,25 +48,11 @@ fn explain(error: io::Error, timeout: NextTimeout) -> ureq::Error {
     }
 }
 
-impl MeteredConnector {
-    /// Each of the `addresses` has half of the time that is left, and the last has it all.
-    fn dial(&self, addresses: &[SocketAddr], time: Duration) -> io::Result<(TcpStream, SentMeter)> {
-        let (began, mut last_error) = (Instant::now(), ErrorKind::ConnectionRefused.into());
-        for (index, &address) in addresses.iter().enumerate() {
-            let left = time.saturating_sub(began.elapsed());
-            let share = if index + 1 < addresses.len() { left / 2 } else { left };
-            let meter = SentMeter::for_upstream(self.0.clone(), address);
-            match TcpStream::connect_timeout(&address, share.max(Duration::from_millis(1))) {
-                Ok(stream) => return Ok((stream, meter)),
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
-    }
-}
-
-impl<In: Transport> Connector<In> for MeteredConnector {
-    type Out = Either<In, MeteredTransport>;
+impl<In: Transport, M: Meter, F> Connector<In> for MeteredConnector<F>
+where
+    F: Fn(SocketAddr) -> M + Send + Sync + 'static,
+{
+    type Out = Either<In, MeteredTransport<M>>;
 
     fn connect(
         &self,
@@ -64,15 +63,16 @@ impl<In: Transport> Connector<In> for MeteredConnector {
         if let Some(tunnel) = through_proxy {
             return Ok(Some(Either::A(tunnel)));
         }
-        let time = patience(*timeout)?.unwrap_or(super::PLAYLIST_TIMEOUT);
-        let (stream, meter) = self.dial(addrs, time).map_err(|error| explain(error, *timeout))?;
+        let time = patience(*timeout)?.unwrap_or(CONNECT_TIMEOUT);
+        let (stream, meter) =
+            dial(addrs, time, &self.0).map_err(|error| explain(error, *timeout))?;
         stream.set_nodelay(true)?;
         let buffers = LazyBuffers::new(config.input_buffer_size(), config.output_buffer_size());
         Ok(Some(Either::B(MeteredTransport { stream, meter, buffers })))
     }
 }
 
-impl Transport for MeteredTransport {
+impl<M: Meter> Transport for MeteredTransport<M> {
     fn buffers(&mut self) -> &mut dyn Buffers {
         &mut self.buffers
     }
@@ -80,21 +80,21 @@ impl Transport for MeteredTransport {
     fn transmit_output(&mut self, amount: usize, timeout: NextTimeout) -> Result<(), ureq::Error> {
         self.stream.set_write_timeout(patience(timeout)?)?;
         let written = self.stream.write_all(&self.buffers.output()[..amount]);
-        self.meter.settle_for_encoder(&self.stream);
+        self.meter.settle(&self.stream);
         written.map_err(|error| explain(error, timeout))
     }
 
     fn await_input(&mut self, timeout: NextTimeout) -> Result<bool, ureq::Error> {
         // Some systems refuse this once the peer has closed, and the read then does not wait anyway.
         let _ = self.stream.set_read_timeout(patience(timeout)?);
-        self.meter.pause_while_in_debt();
+        self.meter.wait_for_allowance();
         let read = loop {
             match self.stream.read(self.buffers.input_append_buf()) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 read => break read,
             }
         };
-        self.meter.settle_for_encoder(&self.stream);
+        self.meter.settle(&self.stream);
         let amount = read.map_err(|error| explain(error, timeout))?;
         self.buffers.input_appended(amount);
         Ok(amount > 0)
@@ -108,19 +108,19 @@ impl Transport for MeteredTransport {
     }
 }
 
-impl Drop for MeteredTransport {
+impl<M: Meter> Drop for MeteredTransport<M> {
     fn drop(&mut self) {
-        self.meter.settle_for_encoder(&self.stream);
+        self.meter.settle(&self.stream);
     }
 }
 
-impl std::fmt::Debug for MeteredConnector {
+impl<F> std::fmt::Debug for MeteredConnector<F> {
     fn fmt(&self, to: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         to.write_str("MeteredConnector")
     }
 }
 
-impl std::fmt::Debug for MeteredTransport {
+impl<M: Meter> std::fmt::Debug for MeteredTransport<M> {
     fn fmt(&self, to: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.stream.fmt(to)
     }
