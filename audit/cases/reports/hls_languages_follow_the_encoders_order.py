@@ -16,7 +16,7 @@ def run(name, second):
     origin = Origin(box, name, "srt", end_after=8)
     for feed in usual, second:
         origin.encoder(feed).wait(60)
-    english = tracks(*origin.master(is_ended=True), "AUDIO")["eng"]
+    english = tracks(*origin.master(is_ended=True), "AUDIO")["en"]
     heard = [(pitch(get(it)[2]) or 0) > 700 for it in segments(english)]
     print(f"{name}: {sum(heard)} of {len(heard)} English segments are French")
     return heard

@@ -42,7 +42,7 @@ def sound(name, ending):
 def languages(name, ending):
     _, url, text = replay(name, "srt", two, ending)
     offered = sorted(tracks(url, text, "AUDIO"))
-    return "fra" not in offered, f"{name}: the replay offers {offered}"
+    return "fr" not in offered, f"{name}: the replay offers {offered}"
 
 
 def keyframes(name, feed):

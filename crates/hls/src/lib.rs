@@ -13,6 +13,7 @@ mod cutter;
 mod edition;
 mod idle;
 mod index;
+mod language_codes;
 mod languages;
 mod lessor;
 mod listing;
@@ -341,10 +342,15 @@ impl Hls {
             _ if self.is_first_look(request) => Look::First,
             _ if request.is_undated => Look::Undated,
             _ if request.is_exoplayers => Look::Filled,
+            _ if request.is_vlcs => Look::Cushioned,
             _ => Look::Plain,
         };
         let is_replay = matches!(file, File::Playlist { is_replay: true, .. });
-        let look = if is_replay && look == Look::Filled { Look::Plain } else { look };
+        let look = if is_replay && matches!(look, Look::Filled | Look::Cushioned) {
+            Look::Plain
+        } else {
+            look
+        };
         let has_other_origin = self.0.pair.is_some() && request.caller.is_edge;
         let mut wish = Wish {
             file,

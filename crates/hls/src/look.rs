@@ -19,6 +19,9 @@ pub(super) enum Look {
     First,
     /// ExoPlayer gives up on a playlist that stands still, so its own has [fillers](super::idle).
     Filled,
+    /// VLC loses part of every segment if it goes on from the very newest, and never falls back by itself.
+    /// So after a break its own grows only once there are two. See journal 7421.
+    Cushioned,
 }
 
 impl Look {
@@ -28,17 +31,13 @@ impl Look {
             None => Self::Plain,
             Some("first") => Self::First,
             Some("filled") => Self::Filled,
+            Some("cushioned") => Self::Cushioned,
             Some(_) => Self::Undated,
         }
     }
 
     pub fn is_dated(self) -> bool {
-        matches!(self, Self::Plain | Self::Filled)
-    }
-
-    /// How many of the newest segments it lacks.
-    pub fn withheld(self) -> usize {
-        (self == Self::First).into()
+        matches!(self, Self::Plain | Self::Filled | Self::Cushioned)
     }
 }
 

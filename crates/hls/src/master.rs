@@ -6,6 +6,7 @@ use std::time::Duration;
 use swarmcast_media::hls::Sound;
 
 use super::index::{Index, Timeline};
+use super::language_codes::shortest;
 use super::languages::Languages;
 use super::names::{Content, File, Label, Track};
 use super::pieces::{TARGETS, longest};
@@ -134,7 +135,7 @@ fn write_groups(
             0 => write!(text, "NAME=\"{name}\",AUTOSELECT=YES,"),
             _ => write!(text, "NAME=\"{name} {}\",", repeats + 1),
         };
-        let _ = writeln!(text, "LANGUAGE=\"{language}\",{rest}");
+        let _ = writeln!(text, "LANGUAGE=\"{}\",{rest}", shortest(language));
         groups.push(format!(",{kind}=\"{group}\""));
     };
     for &(nth, sound) in sounds {

@@ -103,6 +103,7 @@ fn from_nginx(uri: &hyper::Uri) -> Request<'_> {
         is_chromiums: false,
         is_undated: false,
         is_exoplayers: false,
+        is_vlcs: false,
         takes_backup: false,
         needs_lease: true,
         is_from_plain_cache: false,

@@ -16,6 +16,8 @@ use super::pieces::{Piece, TARGETS};
 const LISTED: Duration = Duration::from_secs(24);
 /// So many segments are listed even if their video has gone.
 const FEWEST: usize = 3;
+/// A piece that is cut this much later than its length explains follows a stop. Cuts are dated in whole seconds.
+const LEAST_STOP: Duration = Duration::from_secs(2);
 /// The folder of segments that have nothing in them.
 pub(super) const PLACEHOLDER_FOLDER: &str = "00000000000000000000";
 
@@ -72,11 +74,34 @@ struct Entry {
     fillers: Range<u32>,
 }
 
+/// How many segments there have been since the video last stopped, or zero once they last nearly two targets.
+fn too_few_since_break(timeline: &Timeline, target: usize) -> usize {
+    let follows_stop = |place: usize| {
+        let (piece, before) = (&timeline.pieces[place], &timeline.pieces[place.saturating_sub(1)]);
+        let waited = Duration::from_secs(piece.idle.cut_s.saturating_sub(before.idle.cut_s).into());
+        waited > piece.duration + LEAST_STOP
+    };
+    let mut lacking = Duration::from_secs(TARGETS[target]) * 7 / 4;
+    for (count, places) in (1..).zip(timeline.segments(target)) {
+        lacking = lacking.saturating_sub(timeline.duration_of(places.clone()));
+        if lacking.is_zero() {
+            break;
+        } else if places.into_iter().any(follows_stop) {
+            return count;
+        }
+    }
+    0
+}
+
 /// All that there is room for, newest first.
 fn entries(timeline: &Timeline, form: Form) -> Vec<Entry> {
     let (target, is_ended) = (form.target, timeline.heading.is_ended);
     let mut room = form.window.max(LISTED).max(Duration::from_secs(6 * TARGETS[target]));
-    let withheld = if is_ended { 0 } else { form.look.withheld() };
+    let withheld = match form.look {
+        Look::First if !is_ended => 1,
+        Look::Cushioned if !is_ended => too_few_since_break(timeline, target),
+        _ => 0,
+    };
     let withheld = timeline.segments(target).skip(1).take(withheld).count();
     let (mut entries, mut end) = (Vec::new(), (!is_ended).then_some(form.fillers));
     for places in timeline.segments(target).skip(withheld) {

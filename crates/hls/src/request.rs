@@ -19,6 +19,8 @@ pub struct Request<'a> {
     pub is_undated: bool,
     /// It comes from ExoPlayer.
     pub is_exoplayers: bool,
+    /// It comes from VLC.
+    pub is_vlcs: bool,
     /// Its player takes a second variant that is like the first for a backup.
     pub takes_backup: bool,
     /// It is for an edge whose budget must hold.

@@ -224,6 +224,30 @@ proptest! {
 }
 
 #[test]
+fn after_a_break_vlcs_playlist_goes_on_with_two_segments_and_takes_none_back() {
+    for (pause_s, tail) in [(10, 20), (10, 3), (900, 12), (0, 20)] {
+        let (mut log, mut run) = (Log::default(), Run::new(1, 0, 0));
+        run.send(&mut log, &[20, 20, 20, tail]);
+        run.date += Duration::from_secs(pause_s);
+        let listed = |log: &Log, look| {
+            let (window, is_replay, is_paid, follows_jump) = (log.window, false, false, false);
+            let (track, target, fillers) = (MUXED, 0, 0);
+            let form =
+                Form { track, target, window, is_replay, is_paid, look, fillers, follows_jump };
+            segments(&playlist::write(&log.index().timelines[0], &Secret::default(), form).unwrap())
+        };
+        let mut lengths = vec![listed(&log, Look::Cushioned).values().map(|it| it.1).sum::<f64>()];
+        for _ in 0..4 {
+            run.send(&mut log, &[20]);
+            lengths.push(listed(&log, Look::Cushioned).values().map(|it| it.1).sum());
+        }
+        let first_growth = lengths.iter().map(|it| it - lengths[0]).find(|&it| it > 0.0).unwrap();
+        assert!(lengths.is_sorted() && (first_growth >= 3.5) == (pause_s > 0), "{lengths:?}");
+        assert_eq!(listed(&log, Look::Cushioned), listed(&log, Look::Plain));
+    }
+}
+
+#[test]
 fn a_piece_that_is_cut_again_after_a_takeover_keeps_its_place_among_the_fillers() {
     let [origin, standby] = [0, 3].map(|late_s| {
         let (mut log, mut run) = (Log::default(), Run::new(1, 0, 0));
@@ -377,8 +401,8 @@ fn the_master_playlist_has_every_rendition_language_and_caption() {
     let expected = r#"#EXTM3U
 #EXT-X-VERSION:3
 #EXT-X-INDEPENDENT-SEGMENTS
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng",AUTOSELECT=YES,LANGUAGE="eng",DEFAULT=YES,CHANNELS="2",URI="a1_44616-2.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="eng",CHANNELS="2",URI="a1_306761-2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng",AUTOSELECT=YES,LANGUAGE="en",DEFAULT=YES,CHANNELS="2",URI="a1_44616-2.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="eng 2",LANGUAGE="en",CHANNELS="2",URI="a1_306761-2.m3u8"
 #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="subtitles",NAME="fr",AUTOSELECT=YES,LANGUAGE="fr",URI="s1_2447295-2.m3u8"
 #EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="closed-captions",NAME="CC1",AUTOSELECT=YES,LANGUAGE="und",INSTREAM-ID="CC1"
 #EXT-X-STREAM-INF:BANDWIDTH=2000000,AVERAGE-BANDWIDTH=2000000,FRAME-RATE=50.000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,AUDIO="audio",SUBTITLES="subtitles",CLOSED-CAPTIONS="closed-captions"
@@ -518,14 +542,13 @@ fn a_player_that_joined_before_a_silence_gets_it_in_its_own_codec() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn a_language_is_named_by_its_shortest_code() {
     let mut log = Log::default();
     Run::new(1, 0, 0).send(&mut log, &[20; 4]);
     let sounds = ["eng", "fra"].map(|it| Sound { language: it.into(), ..Sound::silence() }).into();
     let description = Description { sounds, ..Default::default() };
     log.describe(0, description);
-    assert!(log.master(0).unwrap().contains("LANGUAGE=\"en\""), "known issue");
+    assert!(log.master(0).unwrap().contains("LANGUAGE=\"en\""));
 }
 
 #[test]

@@ -55,8 +55,15 @@ impl Source {
 
     fn packets(&self, selection: Selection, silence: ts::Silence) -> Option<Vec<u8>> {
         let select = |map: ts::ProgramMap, packets: &[u8], span: Option<Range<i64>>| {
-            if !map.lists_video() || map.sound_streams().next().is_some() {
+            if !map.lists_video() {
                 return ts::select(&map, packets, selection);
+            }
+            // GStreamer stops for good at a segment in which a track has nothing. See journal 7420.
+            if map.sound_streams().next().is_some() {
+                let is_sound_alone = !matches!(selection, Selection::All | Selection::Picture);
+                let filled =
+                    ts::with_gaps_filled(&map, packets, span.unwrap_or_default(), is_sound_alone);
+                return ts::select(&map, &filled, selection);
             }
             let (map, packets) =
                 ts::with_silence(&map, packets, span.unwrap_or_default(), silence)?;

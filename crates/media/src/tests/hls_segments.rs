@@ -119,6 +119,20 @@ fn segments_of_a_stream_with_no_sound_have_unbroken_silence() {
 }
 
 #[test]
+fn a_segment_in_which_a_listed_sound_brought_nothing_has_silence_on_that_track() {
+    let parts = read(TsHandling::Carry, as_ts(&two_languages())).unwrap();
+    let whole = concat(&parts);
+    let packets = whole.as_chunks::<{ ts::PACKET_BYTES }>().0.iter();
+    let body =
+        Vec::from_iter(packets.filter(|it| ts::Packet(it).pid() != 0x102).flatten().copied());
+    let [whole, mute] = [whole, body].map(|body| [Source { lead_in: Vec::new(), body }]);
+    for selection in [Selection::All, Selection::Sound(1)] {
+        assert!(streams(&mute, selection).contains_key(&0x102), "{selection:?}");
+    }
+    assert!(streams(&mute, Selection::Sound(0)) == streams(&whole, Selection::Sound(0)));
+}
+
+#[test]
 fn a_probe_tells_where_sound_begins_or_ends() {
     let takes = [(0, true), (4_000, false), (8_000, true)]
         .map(|(first_ms, has_sound)| Encoder { first_ms, has_sound, ..ENCODER }.parts());

@@ -65,7 +65,7 @@ pub(crate) use retimer::Retimer;
 pub use rungs::{LadderUnit, RungFormat, RungPictures, RungReader, RungWriter};
 pub(crate) use scte35::CueReader;
 pub(crate) use select::{in_whole_cycles, select};
-pub(crate) use silence::{silence_before, span_of_pictures, with_silence};
+pub(crate) use silence::{silence_before, span_of_pictures, with_gaps_filled, with_silence};
 pub(crate) use sound_layouts::number_layouts;
 pub(crate) use timestamped::TimestampedReader;
 

@@ -13,6 +13,8 @@ use crate::{MediaTime, aac};
 const PES_HEADER_BYTES: usize = 14;
 /// Ten minutes.
 const MOST_FRAMES: i64 = 28_125;
+/// Muxers gather sound for up to 0.7 s, so pictures that last less than this may have theirs in the next segment.
+const LONGEST_BUNCH_TICKS: i64 = TICKS_PER_S * 4 / 5;
 
 /// One frame of silence in each of Dolby's codecs, as an encoder made it: 48 kHz, stereo, 32 kbit/s.
 const AC3_FRAME: &[u8] =
@@ -51,6 +53,17 @@ impl Silence {
     /// Its codec, as in RFC 6381.
     pub fn codec(self) -> &'static str {
         ["mp4a.40.2", "mp4a.40.34", "ac-3", "ec-3"][self as usize]
+    }
+
+    /// The one for a track of this type, whose codec has this `name`.
+    fn like(stream_type: u8, name: &str) -> Option<Self> {
+        match name {
+            _ if stream_type == AAC_STREAM => Some(Self::Aac),
+            "MPEG audio" => Some(Self::Mpeg),
+            "AC-3" => Some(Self::Ac3),
+            "E-AC-3" => Some(Self::Eac3),
+            _ => None,
+        }
     }
 
     /// Its type in a program map, and its frame.
@@ -101,9 +114,73 @@ pub(crate) fn with_silence(
 ) -> Option<(ProgramMap, Vec<u8>)> {
     let (stream_type, frame) = silence.stream()?;
     let (map, pid) = map.with_stream(stream_type)?;
+    Some((map, spread_among(packets, &frame, pid, span)))
+}
+
+/// The `packets`, with silence on each track of sound that the `map` lists and that has no frame among them.
+/// A segment that is too short to tell gets one frame, and only if it `is_sound_alone`, since that would be empty.
+pub(crate) fn with_gaps_filled(
+    map: &ProgramMap,
+    packets: &[u8],
+    span: Range<i64>,
+    is_sound_alone: bool,
+) -> Vec<u8> {
+    let mut filled = packets.to_vec();
+    for ((stream_type, pid), codec) in map.sound_streams().zip(map.sound_codecs()) {
+        let silence = Silence::like(stream_type, codec.name);
+        let Some((_, frame)) = silence.and_then(Silence::stream) else { continue };
+        let times = times_on(&filled, pid, span.start);
+        let stale = count_stale(&times, span.end - span.start);
+        if stale > 0 {
+            filled = without_first(&filled, pid, stale);
+        }
+        if stale < times.len() {
+            continue;
+        }
+        let end = match span.end - span.start {
+            LONGEST_BUNCH_TICKS.. => span.end,
+            1.. if is_sound_alone => span.start + ticks_in(1, &frame),
+            _ => continue,
+        };
+        filled = spread_among(&filled, &frame, pid, span.start..end);
+    }
+    filled
+}
+
+/// When each PES on `pid` is due, in ticks after `start`. One with no timestamp counts as on time.
+fn times_on(packets: &[u8], pid: u16, start: i64) -> Vec<i64> {
+    let starts = packets.as_chunks().0.iter().map(Packet).filter(|it| it.starts_pes());
+    let after = |(_, pts)| MediaTime::from_ticks(pts).ticks_after(MediaTime::from_ticks(start));
+    starts.filter(|it| it.pid() == pid).map(|it| it.dts_and_pts().map_or(0, after)).collect()
+}
+
+/// A muxer holds the last sound before a gap until there is more, and by then silence has been sent in its place.
+/// This is how many of a segment's `times` are such. Sound that always lags has no gap, and fills the `length`.
+fn count_stale(times: &[i64], length: i64) -> usize {
+    let late = times.iter().take_while(|&&it| it < -LONGEST_BUNCH_TICKS).count();
+    let Some(&last) = times[..late].last() else { return 0 };
+    let has_gap = match times.get(late) {
+        Some(next) => next - last > LONGEST_BUNCH_TICKS,
+        None => last - times[0] < length - 2 * LONGEST_BUNCH_TICKS,
+    };
+    if has_gap { late } else { 0 }
+}
+
+/// The `packets`, less the first so many PES on `pid`.
+fn without_first(packets: &[u8], pid: u16, count: usize) -> Vec<u8> {
+    let mut begun = 0;
+    let kept = packets.as_chunks().0.iter().map(Packet).filter(|it| {
+        begun += usize::from(it.pid() == pid && it.starts_pes());
+        it.pid() != pid || begun > count
+    });
+    kept.flat_map(|it| *it.0).collect()
+}
+
+/// The `packets`, with this `frame` on `pid` throughout the `span`.
+fn spread_among(packets: &[u8], frame: &Frame, pid: u16, span: Range<i64>) -> Vec<u8> {
     // Every segment's frames are on one grid, so that they go on from those before.
-    let start = span.start + (-span.start).rem_euclid(ticks_in(1, &frame));
-    let silence = silent_packets(&frame, pid, start..span.end);
+    let start = span.start + (-span.start).rem_euclid(ticks_in(1, frame));
+    let silence = silent_packets(frame, pid, start..span.end);
     let (silence, mut out, mut done) = (in_whole_cycles(&silence), Vec::new(), 0);
     for (nth, silent) in silence.chunks(PACKET_BYTES).enumerate() {
         let due =
@@ -111,7 +188,7 @@ pub(crate) fn with_silence(
         out.extend([&packets[std::mem::replace(&mut done, due)..due], silent].concat());
     }
     out.extend(&packets[done..]);
-    Some((map, out))
+    out
 }
 
 /// The silence from `start` up to a track's `first` frame, which is in ADTS and `due` then.
@@ -146,4 +223,23 @@ pub(crate) fn span_of_pictures(packets: &[u8]) -> Option<Range<i64>> {
     let (first, steps) = (*times.first()?, times.len() as i64 - 1);
     let length = times.last()?.ticks_after(first);
     Some(first.ticks()..first.ticks() + length + length / steps.max(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_sound_that_was_held_through_a_gap_is_stale() {
+        for (times_ms, stale) in [
+            (&[-3_500][..], 1),
+            (&[-5_500, -5_160, 100, 450], 2),
+            (&[-200, 150, 500], 0),
+            (&[-1_500, -800, -100], 0),
+            (&[-4_000, -3_300], 0),
+        ] {
+            let times = Vec::from_iter(times_ms.iter().map(|it| it * 90));
+            assert_eq!(count_stale(&times, 2 * TICKS_PER_S), stale, "{times_ms:?}");
+        }
+    }
 }

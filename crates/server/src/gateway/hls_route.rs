@@ -79,6 +79,7 @@ impl Site {
             is_chromiums,
             is_undated: is_chromiums || (is_from_plain_cache && may_be_chromiums),
             is_exoplayers: ANDROID_AGENTS.iter().any(|it| agent.contains(it)),
+            is_vlcs: agent.contains("LibVLC/"),
             takes_backup: !is_chromiums && is_from_script,
             needs_lease: is_edge && self.objects.as_ref().is_some_and(|it| it.edge_needs_leases),
             is_from_plain_cache,
