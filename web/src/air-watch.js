@@ -4,11 +4,11 @@
 // last, and what the origins say comes before such a guess. See journal 1944.
 
 import { NO_STREAM, OTHER_STREAM, askOrigins, keepAsking } from "./next-broadcast.js";
-import { NOT_OVER, NO_POST, REMOVED } from "./strings.js";
+import { NOT_OVER, NO_POST, REMOVED, UNKNOWN_LINK } from "./strings.js";
 
 /**
  * @typedef {import("./rewind/rewinder.js").Told} Told
- * @typedef {"not-started" | "interrupted" | "over" | "live" | "removed" | "wrong key"} Finding
+ * @typedef {"not-started" | "interrupted" | "over" | "live" | "removed" | "unknown" | "wrong key"} Finding
  */
 
 /** The states in which a picture is awaited, and those in which the swarm has given a reason for none. */
@@ -72,6 +72,7 @@ export class AirWatch {
     if (this.#finding === "not-started" && !hasHadVideo) return ["not-started"];
     // Only a named stream's servers can tell a break from the end.
     if (isOffAir(this.#finding)) return ["interrupted", this.#isNamed ? NOT_OVER : undefined];
+    if (state === "unreachable" && this.#finding === "unknown") return [state, UNKNOWN_LINK];
     return state === "unreachable" && this.#finding === "live" ? [state, NO_POST] : told;
   }
 
@@ -107,6 +108,7 @@ export class AirWatch {
     else if (isOver) this.#finding = "over";
     else if (!this.#hasHadVideo && answers.every((it) => it === OTHER_STREAM))
       this.#finding = "wrong key";
+    else if (!this.#wasThere && answers.includes(NO_STREAM)) this.#finding = "unknown";
     else if (ours.length > 0 && ours.every((it) => it.state === "waiting for input"))
       this.#finding = ours.some((it) => it.has_begun) ? "interrupted" : "not-started";
     else this.#finding = ours.some((it) => it.state === "live") ? "live" : undefined;

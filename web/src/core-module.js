@@ -1,14 +1,18 @@
 // For a bundler, the core is a module that is imported on demand. Each bundler has its own way with
 // `.wasm` files, but they all know what to do with that. See journal 140.
 
-export async function readCore(hasSimd) {
+/** The modules are the site's own, so no origin has them. */
+export function useServers() {}
+
+export async function readCore(hasSimd, compile) {
   if (!hasSimd || !globalThis.DecompressionStream) {
-    return (await import("../core/portable/core_bg.wasm")).default;
+    return compile((await import("../core/portable/core_bg.wasm")).default);
   }
-  return unzipped(await import("../core/core_bg.wasm.gz"));
+  return compile(unzipped(await import("../core/core_bg.wasm.gz")));
 }
 
-export const readOpening = async () => unzipped(await import("../core/opening/core_bg.wasm.gz"));
+export const readOpening = async (compile) =>
+  compile(unzipped(await import("../core/opening/core_bg.wasm.gz")));
 
 export const readLoader = async () => (await import("../core/loader/core_bg.wasm")).default;
 

@@ -34,17 +34,17 @@ async function compileFrom(source) {
 
 export class FailedDownload extends Error {}
 
-async function compile(servers) {
+async function compile() {
   try {
-    return await compileFrom(await readCore(hasSimd(), servers));
+    return await readCore(hasSimd(), compileFrom);
   } catch (error) {
     throw error instanceof WebAssembly.CompileError ? error : new FailedDownload(error);
   }
 }
 
-/** Resolves to the compiled module, which all the players on a page share. See `readCore` for `servers`. */
-export function compileCore(servers) {
-  return (compiling ??= compile(servers).catch((error) => {
+/** Resolves to the compiled module, which all the players on a page share. */
+export function compileCore() {
+  return (compiling ??= compile().catch((error) => {
     // The next player on the page tries the download again.
     compiling = undefined;
     throw error;
@@ -52,7 +52,7 @@ export function compileCore(servers) {
 }
 
 /** The same for the small module that plays the opening. Without it, the first picture waits for the core. */
-export const compileOpening = () => (compilingOpening ??= readOpening().then(compileFrom));
+export const compileOpening = () => (compilingOpening ??= readOpening(compileFrom));
 
 /**
  * The worker's source is inside this script, so that it needs no file on the page's own site.

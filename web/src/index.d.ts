@@ -45,7 +45,7 @@ export type ErrorState =
   | "no-video"
   /** The stream is encrypted, and no licence was to be had. */
   | "no-key"
-  /** The player could not be downloaded, or this browser cannot run it. The explanation says which. */
+  /** The player could not be downloaded, or this browser cannot run it. The explanation says which. A download is tried again. */
   | "no-core"
   /** The page's Content Security Policy blocks the player. The explanation says what it must allow. */
   | "site-policy";
@@ -212,7 +212,7 @@ export interface Config {
   ticket?: string;
   /** The first value of {@link Swarmcast.maxUpload}. */
   maxUpload?: number;
-  /** Upload even where the browser reports mobile data or data saving. By default it does not. */
+  /** Upload even where the browser reports mobile data or data saving, or is a phone's and cannot tell. By default it does not. */
   uploadOnMetered?: boolean;
   /** The first value of {@link Swarmcast.maxBitrate}. */
   maxBitrate?: number;

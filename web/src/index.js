@@ -1,21 +1,22 @@
 // The library: plays a link in a site's own video element. `index.d.ts` documents it.
 
 import "./polyfills.js";
-import { CHOICES, IS_AT_FAULT } from "./choices.js";
+import { CHOICES, IS_AT_FAULT, NEW_SOURCE } from "./choices.js";
 import { Diagnostics } from "./diagnostics.js";
 import { canPlay } from "./media-source.js";
 import { isMetered } from "./metered.js";
 import { awaitNextBroadcast } from "./next-broadcast.js";
 import { shownSize } from "./screen-size.js";
 import { Session } from "./session.js";
-import { BROWSER_FAULT, describeState } from "./strings.js";
+import { BROWSER_FAULT, WRONG_KEY, describeState } from "./strings.js";
 import { canRunCore } from "./support.js";
 import { RENEW_TICKET, withTicket } from "./ticket.js";
+import { usualPeers } from "./usual-peers.js";
 
 const REFRESH_MS = 500;
 /** A core that has crashed is replaced after this long. The new one then begins after what the old one played. */
 const CRASH_PAUSE_MS = 8000;
-/** The states that only another `loadSource` leads out of. */
+/** The states that only another `loadSource` leads out of, unless a server was at fault and has recovered. */
 const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core|site-policy)/;
 
 function checkedRate(rate, name = "maxUpload") {
@@ -57,7 +58,7 @@ export class Swarmcast {
   #hasCrashed = false;
 
   constructor({
-    peers = "share",
+    peers = usualPeers(),
     maxUpload = Infinity,
     maxBitrate = Infinity,
     pinnedLevel,
@@ -86,6 +87,7 @@ export class Swarmcast {
 
   loadSource(link) {
     this.#link = String(link).trim();
+    this.#emit(NEW_SOURCE);
     this.#restart();
   }
 
@@ -257,12 +259,14 @@ export class Swarmcast {
     const onNextBroadcast = () => {
       awaitsNext = false;
       // A replay is not cut short by it.
-      if (this.#state === "ended") this.#rejoin();
+      if (this.#state === "ended" || this.#state === "bad-link") this.#rejoin();
       else this.#session.rewinder?.askForWindow();
     };
     const listener = {
       state: later((state, detail) => {
-        if (!awaitsNext && !ERROR.test(state) && (state === "ended" || this.timeline?.isOver)) {
+        const isOver = !ERROR.test(state) && (state === "ended" || this.timeline?.isOver);
+        // An origin may have been started with the wrong key, and soon be started again.
+        if (!awaitsNext && (isOver || detail === WRONG_KEY)) {
           awaitsNext = true;
           awaitNextBroadcast(this.#link, signal, onNextBroadcast, (statuses) =>
             this.#session.takeOffers(statuses),
@@ -284,6 +288,7 @@ export class Swarmcast {
         this.#restart();
         this.play();
       }),
+      restart: later(() => this.#rejoin()),
       reset: () => this.#emit("reset", {}),
     };
     const options = { ...this.#config, link: withTicket(this.#link, this.#config.ticket) };

@@ -3,9 +3,11 @@
 import { EarlyJoin } from "./early-join.js";
 import { openConnection } from "./edge.js";
 import { HeadStart } from "./head-start.js";
+import { PlayerFiles } from "./player-files.js";
 import { hasSimd } from "./simd.js";
 import { hasWebRtc } from "./support.js";
 import { withTicket } from "./ticket.js";
+import { usualPeers } from "./usual-peers.js";
 
 const player = document.querySelector("swarmcast-player");
 const [link, ticket] = ["link", "ticket"].map((name) => player.getAttribute(name)?.trim());
@@ -22,7 +24,13 @@ const core = hasSimd() ? "swarmcast.wasm" : "swarmcast-portable.wasm";
 // The first download gets the page's own connection, and so comes a round trip sooner. It goes to the
 // largest file that the first picture needs.
 preload(expectsLease ? "swarmcast-opening.wasm" : core);
-add("script", { src: "swarmcast.js", fetchPriority: "high" });
+const files = new PlayerFiles(new URL("swarmcast.js", document.baseURI).href);
+files.useServers(headStart.servers);
+const run = (src) =>
+  new Promise((onload, onerror) => add("script", { src, fetchPriority: "high", onload, onerror }));
+const runPlayer = (pauseMs) =>
+  files.get("swarmcast.js", run).catch(() => setTimeout(runPlayer, pauseMs, 2 * pauseMs));
+runPlayer(1000 + 2000 * Math.random());
 if (expectsLease) {
   preload(core);
   // For mpegts.js, should that be needed.
@@ -32,7 +40,7 @@ opening.onNews = (event) => {
   if (event === "ts") add("link", { rel: "modulepreload", href: "swarmcast-ts.js" });
   if (event === "begin" && !expectsLease) preload("swarmcast-opening.wasm");
 };
-const allowsPeers = /^(share|take)$/.test(player.getAttribute("peers") ?? "share");
+const allowsPeers = /^(share|take)$/.test(player.getAttribute("peers") ?? usualPeers());
 const hasOwnServers = ["stun", "worker-url"].some((name) => player.hasAttribute(name));
 // An engine that lacks `reportError` needs the player's polyfills.
 if (

@@ -1,6 +1,9 @@
-// Whether data costs the viewer money, as far as the browser says.
+// Whether data may cost the viewer money. See journal 7404.
 
 export function isMetered() {
-  const { saveData, metered, type } = globalThis.navigator?.connection ?? {};
-  return Boolean(saveData || metered || type === "cellular");
+  const { connection, userAgent = "" } = globalThis.navigator ?? {};
+  const { saveData, metered, type } = connection ?? {};
+  // Safari and Firefox do not say what network a phone is on.
+  const mayBeCellular = connection ? type === "cellular" : /\bMobile\b/.test(userAgent);
+  return Boolean(saveData || metered || mayBeCellular);
 }

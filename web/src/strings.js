@@ -1,11 +1,18 @@
 // Everything that the player says. Each state has a mood, a badge, a heading and an explanation.
 
 const ASK = "Ask the broadcaster for a new link.";
-export const WRONG_KEY = "its server now has another broadcast. Ask the broadcaster for a new link";
+export const WRONG_KEY =
+  "it is for another broadcast than its server has, or part of it is missing. Copy the whole link again, or ask the broadcaster for a new one";
 export const NOT_OVER = "keep this page open, and it will carry on when the video returns";
 export const REMOVED = "the broadcaster has taken it down";
 export const DAMAGED_LINK = "part of it is missing or mistyped. Copy the whole link again";
-export const NO_DOWNLOAD = "its files couldn’t be downloaded. Reload the page";
+export const NO_DOWNLOAD = "its files couldn’t be downloaded. Still trying";
+export const NO_VIDEO_NOW =
+  "no video is arriving just now. You’ll rejoin it live when there is some";
+export const NO_UPLOAD =
+  "keep this page open, and it will play if a place comes free. Those who upload get in first";
+export const UNKNOWN_LINK =
+  "its server has no broadcast at this link. If part of the link is missing, copy it again. Still trying";
 export const BROWSER_FAULT =
   "this browser, or one of its extensions, stopped it. Reload the page, or try another browser";
 export const NO_POST =

@@ -34,6 +34,8 @@ export class View {
   #isRevealing = false;
   /** The last single click was on a button. That may be gone by the second half of a double click. */
   #wasButtonPressed = false;
+  /** The button that has the focus only because a pointer was used. */
+  #clicked;
   /** Is called when the viewer asks for the swarm's video to play. */
   onPlay;
 
@@ -42,11 +44,14 @@ export class View {
     addStyle(root, style);
     this.#root = root;
     this.video = this.part("video");
-    this.video.onloadeddata = () => (this.part("canvas").hidden = true);
+    this.video.onloadeddata = () => this.dropLastFrame();
     this.#connectPause();
     this.#connectSound();
     this.#connectFullscreen();
     this.part(".player").onkeydown = (event) => this.#onKey(event);
+    this.part(".player").addEventListener("click", ({ target, detail: clicks }) => {
+      if (clicks > 0 && target.closest("button")) this.#clicked = this.#root.activeElement;
+    });
   }
 
   /** Gives the player the keys that are pressed while nothing on the page has the focus. */
@@ -90,7 +95,7 @@ export class View {
   showStale(isStale) {
     this.part(".stage").classList.toggle("stale", isStale);
     // The copy of the last frame is as old, and must not come back with the next picture.
-    if (isStale) this.part("canvas").hidden = true;
+    if (isStale) this.dropLastFrame();
   }
 
   /** Makes a second video element, which is shown from its first picture until `signal` aborts. */
@@ -130,6 +135,10 @@ export class View {
     if (getComputedStyle(video).opacity === "0") return;
     Object.assign(still, { width: video.videoWidth, height: video.videoHeight, hidden: false });
     still.getContext("2d").drawImage(video, 0, 0);
+  }
+
+  dropLastFrame() {
+    this.part("canvas").hidden = true;
   }
 
   /** With no text, there is no upload to speak of. */
@@ -249,9 +258,10 @@ export class View {
 
   #onKey(event) {
     const [key, { target, altKey, ctrlKey, metaKey }] = [keyOf(event), event];
-    // In a menu, a letter picks an entry. The space bar presses whichever button has the focus.
-    if (altKey || ctrlKey || metaKey || target.matches(key === " " ? "select, button" : "select"))
-      return;
+    if (key === "Tab") this.#clicked = undefined;
+    // In a menu, a letter picks an entry. The space bar presses a button that the keyboard has reached.
+    const takesKey = key === " " && target !== this.#clicked ? "select, button" : "select";
+    if (altKey || ctrlKey || metaKey || target.matches(takesKey)) return;
     if (!SHORTCUTS[key]) return;
     event.preventDefault();
     if (!event.repeat) this.part(SHORTCUTS[key]).click();

@@ -1,3 +1,4 @@
+import assert from "node:assert/strict";
 import { test } from "node:test";
 import { open } from "./rig/browser.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
@@ -58,4 +59,25 @@ test("a viewer that the swarm has no room for is queued, then refused, then let 
   await expectMotion(first);
   await first.close();
   await expectMotion(second);
+});
+
+test("a paused viewer is not told that a stopped broadcast goes on, nor shown it under another link", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin();
+  const page = await stage.visit(`${await stage.site()}/#${origin.link}`);
+  await expectMotion(page);
+  // The space bar pauses, whichever button was last clicked.
+  await page.locator(".mute").click();
+  await page.keyboard.press(" ");
+  await expectState(page, "paused", "goes on");
+  await origin.host.setCut(true);
+  await page.getByText("No video is arriving").waitFor();
+
+  const isKept = await page.locator("swarmcast-player").evaluate((element, key) => {
+    // As at a seek, when it holds the last frame.
+    const still = Object.assign(element.shadowRoot.querySelector("canvas"), { hidden: false });
+    element.setAttribute("link", `swarmcast://${key}@198.18.99.2:7350`);
+    return !still.hidden;
+  }, KEY);
+  assert(!isKept);
 });

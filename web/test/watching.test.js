@@ -149,6 +149,16 @@ test("a failed download of the core does not break later players on the page", a
   await expectMotion(page);
 });
 
+test("a page whose core could not be downloaded plays by itself once it can be", async (t) => {
+  const stage = new Stage(t);
+  const [origin, profile] = [await stage.origin("--page", DIST), await stage.profile()];
+  await profile.route("**/swarmcast.wasm*", (route) => route.abort());
+  const page = await open(profile, `http://${origin.host.ip}:7350/`);
+  await until(page, ({ state }) => state === "no-core");
+  await profile.unrouteAll();
+  await expectMotion(page);
+});
+
 test("a core that has crashed is replaced", async (t) => {
   const stage = new Stage(t);
   const origin = await stage.origin();

@@ -38,7 +38,7 @@ pub struct Args {
     page: Option<PathBuf>,
     /// Serve no page, for a broadcast that plays on a site of its own
     #[arg(long, conflicts_with = "page")]
-    no_page: bool,
+    pub no_page: bool,
     /// A PEM certificate chain for the host name in the link. Pages on HTTPS sites need it. It is read again when it changes
     #[arg(long, value_name = "FILE")]
     tls_cert: Option<PathBuf>,

@@ -27,10 +27,26 @@ pub fn is_navigation(headers: &header::HeaderMap) -> bool {
 /// A 404 with words, where a browser would show an error of its own.
 pub fn no_such_page(has_front_page: bool) -> Response {
     const PAGE: &str = "<!doctype html><meta name=viewport content='width=device-width'>\
-        <title>Not found</title><p>There is nothing to watch at this address. \
-        Part of it may be missing, so copy the whole link again.";
-    let link = if has_front_page { "<p><a href=/>See what is on</a>" } else { "" };
+        <meta name=color-scheme content=dark><title>Not found</title>\
+        <style>body{max-width:40rem;margin:3rem auto;padding:0 1rem;background:#08090c;\
+        color:#eef0f5;font-family:system-ui,sans-serif}</style>\
+        <p>There is nothing to watch at this address. \
+        The broadcast may have been taken down, or part of the link may be missing.";
+    /// A ticket after the `#`, and a refusal of peers after the `?`, go with the viewer.
+    const LINK: &str = "<p><a href=/>See what is on</a><script>\
+        for(const link of document.links)[link.search,link.hash]=[location.search,location.hash]\
+        </script>";
+    let link = if has_front_page { LINK } else { "" };
     let mut page = refusal(StatusCode::NOT_FOUND).map(|_| [PAGE, link].concat().into());
     page.headers_mut().insert(header::CONTENT_TYPE, header::HeaderValue::from_static("text/html"));
     page
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_link_on_the_page_for_no_such_address_carries_a_refusal_of_peers_and_a_ticket() {
+        let page = format!("{:?}", super::no_such_page(true).body());
+        assert!(page.contains("[link.search,link.hash]=[location.search,location.hash]"), "{page}");
+    }
 }

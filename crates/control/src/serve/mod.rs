@@ -202,6 +202,9 @@ impl Front {
             .context("the API needs that TCP port; choose another with --listen")?;
         let mut root = gateway.sites().get("").expect("a gateway begins with one site");
         let page = root.page.take();
+        if page.is_none() && !args.browsers.no_page {
+            status.note("No match's page will open. Run make web, and add --page web/dist.");
+        }
         root.refuse_tabs();
         root.status.is_standby = is_standby;
         root.page = page.as_ref().map(|it| it.with_html(&pages::starting(), false)).transpose()?;

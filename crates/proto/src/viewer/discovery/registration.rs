@@ -255,6 +255,12 @@ impl Registration {
         entry.next_announce = entry.next_announce.min(entry.announced + ANNOUNCE_PAUSE);
     }
 
+    /// Announces at once wherever room is on offer.
+    pub fn take_back_offers(&mut self) {
+        let offered = self.entries.iter_mut().filter(|it| it.room > 0);
+        offered.for_each(|it| it.next_announce = Instant::LONG_AGO);
+    }
+
     /// We no longer allow peers. Every tracker that has heard from us must be told, and no other.
     pub fn on_consent_withdrawn(&mut self, now: Instant, trackers: &TrackerClient) {
         for server in trackers.servers.iter().filter(|it| it.cookie != 0) {

@@ -121,9 +121,10 @@ impl Host {
         self.uplink.link = self.links.own();
     }
 
-    pub fn set_max_upload(&mut self, limit: Option<Rate>) {
-        self.max_upload = limit;
+    /// Returns whether that is a change.
+    pub fn set_max_upload(&mut self, limit: Option<Rate>) -> bool {
         self.uplink.set_limit(limit);
+        std::mem::replace(&mut self.max_upload, limit) != limit
     }
 
     /// Takes a signed time. Returns whether the origin signed it in response to a request of ours.
