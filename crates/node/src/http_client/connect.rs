@@ -43,6 +43,11 @@ pub fn origin_url(authority: &str) -> String {
     format!("{}://{authority}", if authority.ends_with(":443") { "https" } else { "http" })
 }
 
+/// Whether nothing that a viewer of `link` says to its origin needs TLS.
+pub(super) fn is_free(link: &StreamUrl) -> bool {
+    !(link.paid || link.tls || link.ticket.is_some())
+}
+
 /// The same, unless `link` asks for TLS. Nothing falls back on plain HTTP then, or whoever is on
 /// the path could bring that about.
 pub fn origin_url_for(link: &StreamUrl, authority: &str) -> String {
@@ -52,6 +57,20 @@ pub fn origin_url_for(link: &StreamUrl, authority: &str) -> String {
 
 pub(super) async fn connect(url: &Uri) -> io::Result<Box<dyn Stream>> {
     connect_with(url, || TLS.clone()).await
+}
+
+/// The same, but in the clear if TLS fails and the stream `is_free`. An origin with `--domain` takes that until it
+/// has a certificate, as it does on every other port. A free stream has no secret, and its video is signed.
+pub(super) async fn connect_to_origin(url: &Uri, is_free: bool) -> io::Result<Box<dyn Stream>> {
+    let stream = connect_tcp(url).await?;
+    if !is_secure(url) {
+        return Ok(Box::new(stream));
+    }
+    match handshake(url, TLS.clone(), stream).await {
+        Ok(stream) => Ok(Box::new(stream)),
+        Err(_) if is_free => Ok(Box::new(connect_tcp(url).await?)),
+        Err(error) => Err(error),
+    }
 }
 
 fn is_secure(url: &Uri) -> bool {
@@ -80,7 +99,29 @@ pub(super) async fn connect_with(
 }
 
 pub(super) async fn connect_tls(url: &Uri, tls: TlsConnector) -> io::Result<TlsStream<TcpStream>> {
-    let stream = connect_tcp(url).await?;
+    handshake(url, tls, connect_tcp(url).await?).await
+}
+
+async fn handshake(
+    url: &Uri,
+    tls: TlsConnector,
+    stream: TcpStream,
+) -> io::Result<TlsStream<TcpStream>> {
     let name = ServerName::try_from(host_of(url).to_owned()).map_err(io::Error::other)?;
     tls.connect(name, stream).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_free_stream_goes_on_in_the_clear_when_its_origin_has_no_certificate() {
+        let origin = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("https://{}/", origin.local_addr().unwrap()).parse().unwrap();
+        std::thread::spawn(move || origin.incoming().for_each(drop));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let connects = |is_free| runtime.block_on(connect_to_origin(&url, is_free)).is_ok();
+        assert_eq!([true, false].map(connects), [true, false]);
+    }
 }

@@ -16,7 +16,7 @@ use swarmcast_proto::wire::TrackerList;
 use swarmcast_proto::{StreamUrl, Viewer};
 use tokio::time::timeout;
 
-use super::connect::{connect, origin_url_for};
+use super::connect::{connect_to_origin, is_free, origin_url_for};
 use super::pinned::PinnedConnector;
 use super::{HttpThread, get_request};
 use crate::clock;
@@ -60,6 +60,7 @@ impl Fetcher {
     pub fn fetch(&self, fetch: Fetch) {
         let edge = fetch.edge_in(&self.link).map(str::to_owned);
         let pinned = self.pinned.clone().filter(|_| edge.is_none());
+        let is_free = edge.is_none() && is_free(&self.link);
         let server = edge
             .unwrap_or_else(|| origin_url_for(&self.link, self.link.origin_of(fetch.name.term)));
         let shared = self.shared.clone();
@@ -67,7 +68,7 @@ impl Fetcher {
             let outcome = timeout(
                 TIMEOUT,
                 shared.get(
-                    (server, pinned),
+                    (server, pinned, is_free),
                     &fetch.name.to_string(),
                     (headers_of(&fetch), fetch.max_body_len()),
                 ),
@@ -85,8 +86,11 @@ impl Fetcher {
         for edge in self.link.edges().cloned() {
             let shared = self.shared.clone();
             self.thread.spawn(async move {
-                let list =
-                    shared.get((edge, None), TrackerList::PATH, (Vec::new(), Fetch::MAX_BODY_LEN));
+                let list = shared.get(
+                    (edge, None, false),
+                    TrackerList::PATH,
+                    (Vec::new(), Fetch::MAX_BODY_LEN),
+                );
                 if let Ok(Ok(file)) = timeout(TIMEOUT, list).await {
                     shared.tracker_lists.lock().push(file.body);
                     shared.driver.wake_by_ref();
@@ -116,7 +120,7 @@ fn headers_of(fetch: &Fetch) -> Vec<(header::HeaderName, String)> {
 impl Shared {
     async fn get(
         &self,
-        (server, pinned): (String, Option<PinnedConnector>),
+        (server, pinned, is_free): (String, Option<PinnedConnector>, bool),
         path: &str,
         (headers, most_bytes): (Vec<(header::HeaderName, String)>, usize),
     ) -> Result<Response, Box<dyn Error + Send + Sync>> {
@@ -126,7 +130,7 @@ impl Shared {
             None => {
                 let stream = match pinned {
                     Some(pinned) => pinned.connect(&url).await?,
-                    None => connect(&url).await?,
+                    None => connect_to_origin(&url, is_free).await?,
                 };
                 let (connection, task) = handshake(TokioIo::new(stream)).await?;
                 tokio::spawn(task);

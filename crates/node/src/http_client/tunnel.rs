@@ -22,7 +22,7 @@ use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
 use super::HttpThread;
-use super::connect::{connect, origin_url_for};
+use super::connect::{connect_to_origin, is_free, origin_url_for};
 use super::narrow_path::NarrowPath;
 use super::udp_silence::{self, UdpSilence};
 use crate::bootstrap::is_private;
@@ -54,6 +54,7 @@ struct Tunnel {
     driver: Waker,
     address: SocketAddr,
     url: String,
+    is_free: bool,
     secret: TabSecret,
     state: TrackerSocket,
     /// Dropping it closes the WebSocket.
@@ -97,6 +98,7 @@ impl<S> Tunnelled<S> {
             driver: driver.clone(),
             address,
             url: origin_url_for(link, name),
+            is_free: is_free(link),
             secret,
             state: TrackerSocket::default(),
             link: None,
@@ -164,6 +166,7 @@ impl<S> Tunnelled<S> {
                 driver: driver.clone(),
                 address,
                 url: origin_url_for(link, name),
+                is_free: is_free(link),
                 secret: *secret,
                 state: TrackerSocket::default(),
                 link: None,
@@ -253,9 +256,9 @@ impl Tunnel {
             }
             driver.wake_by_ref();
         };
-        let url = self.url.clone();
+        let (url, is_free) = (self.url.clone(), self.is_free);
         self.thread.spawn(async move {
-            carry(&url, queue, tell, deliver).await;
+            carry((&url, is_free), queue, tell, deliver).await;
             drop(running);
         });
     }
@@ -263,14 +266,14 @@ impl Tunnel {
 
 /// Runs one WebSocket, until it fails or `queue` is closed.
 async fn carry(
-    origin: &str,
+    (origin, is_free): (&str, bool),
     mut queue: mpsc::Receiver<Vec<u8>>,
     tell: oneshot::Sender<Outcome>,
     deliver: impl Fn(Vec<u8>),
 ) -> Option<()> {
     let mut is_port_closed = false;
     let open = async {
-        let stream = connect(&origin.parse().ok()?).await;
+        let stream = connect_to_origin(&origin.parse().ok()?, is_free).await;
         is_port_closed =
             stream.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused);
         let config = WebSocketConfig::default().max_message_size(Some(MAX_DATAGRAM_BYTES));
