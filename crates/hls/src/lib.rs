@@ -39,6 +39,7 @@ mod request;
 mod samples;
 mod segments;
 mod signpost;
+mod stand_ins;
 mod standing;
 mod state;
 mod story;

@@ -10,6 +10,7 @@ use super::index::{Heading, Index, KEPT, Timeline};
 use super::live::{self, Tail};
 use super::pieces::Pieces;
 use super::recut;
+use super::stand_ins;
 use super::state::State;
 use super::tracks::Descriptions;
 use crate::log::Archive;
@@ -103,7 +104,10 @@ impl Work {
         let signed_ends =
             pieces.newest(basis.run).map(|it| it.is_some_and(|it| index.has_end_of(it.epoch)));
         drop(index);
-        let mut timelines = live::timelines(&pieces, basis.run);
+        let mut index =
+            Index { timelines: live::timelines(&pieces, basis.run), ..Index::default() };
+        stand_ins::list(&mut index, is_over);
+        let mut timelines = index.timelines;
         for (rendition, timeline) in timelines.iter_mut().enumerate() {
             live::keep_newest(timeline, window.max(KEPT) + KEPT);
             if has_ended[rendition] {

@@ -27,9 +27,14 @@ pub(super) type Editions = [u64; swarmcast_proto::MAX_RENDITIONS];
 
 /// `None` until a player could start.
 pub(super) fn write(index: &Index, left_out: u8, editions: Editions) -> Option<String> {
-    let is_live = |it: &Timeline| !it.pieces.is_empty() && it.end() + STOPPED > index.end();
-    let listed =
-        (0u8..).zip(&index.timelines).filter(|(id, it)| is_live(it) && left_out >> id & 1 == 0);
+    // One that has stopped may list another's pieces.
+    let is_live = |id: u8, it: &Timeline| {
+        let last_own = it.pieces.iter().rfind(|it| it.epoch.rendition == id);
+        last_own.is_some_and(|it| it.end() + STOPPED > index.end())
+    };
+    let listed = (0u8..)
+        .zip(&index.timelines)
+        .filter(|(id, it)| is_live(*id, it) && left_out >> id & 1 == 0);
     let listed = Vec::from_iter(listed);
     let target = listed.iter().map(|(_, it)| it.best_target()).max()?;
     if !listed.iter().all(|(_, it)| can_start(it, target)) {

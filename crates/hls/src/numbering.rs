@@ -8,6 +8,7 @@ use swarmcast_proto::wire::{HlsIdle, HlsStandIns};
 use super::idle;
 use super::index::{Index, Timeline};
 use super::pieces::{NUMBERED_SINCE, Piece, TARGETS};
+use super::stand_ins::{self, SAME_DATE};
 
 /// Fresh numbers are the seconds since [`NUMBERED_SINCE`] times this. So they rise even if the log is lost,
 /// and fit in 31 bits until 2042.
@@ -16,8 +17,6 @@ const PIECES_PER_SECOND: u64 = 3;
 const MARGIN: u64 = 6;
 /// So many numbers before a jump's first are kept for placeholders. See journal 2651.
 pub(super) const PLACEHOLDERS: u64 = 3;
-/// Renditions date the same keyframe within this much.
-const SAME_DATE: Duration = Duration::from_millis(350);
 /// A term whose first piece is cut within so many seconds of the last has followed a death, and not a break.
 const TAKEOVER_S: u32 = 10;
 /// The longest gap in one rendition that another's pieces fill.
@@ -62,6 +61,8 @@ pub(super) struct Numbering {
     pub has_players: bool,
     /// The next piece may be one that the other origin listed just before it was replaced, with no fillers before it.
     pub may_be_listed: bool,
+    /// For each rendition, whether its last piece was passed over.
+    lacks_end: [bool; MAX_RENDITIONS],
 }
 
 impl Numbering {
@@ -89,6 +90,7 @@ impl Numbering {
     /// Dates and numbers a `piece` that is cut `now`. Its own date counts only after a break.
     pub fn add(&mut self, mut piece: Piece, now: Duration) -> Piece {
         let rendition = piece.rendition();
+        piece.follows_break |= std::mem::take(&mut self.lacks_end[rendition]);
         let last = self.timeline(rendition).pieces.back();
         let previous = last.map(Piece::mark);
         piece.earlier_cues = last.map(Piece::all_cues).unwrap_or_default();
@@ -146,22 +148,22 @@ impl Numbering {
 
     /// Another rendition's pieces for the gap that `piece` follows, so that all go on with the same numbers.
     fn stand_ins_before(&self, piece: &Piece) -> Vec<Piece> {
-        let Some(last) = self.timeline(piece.rendition()).pieces.back() else {
-            return Vec::new();
-        };
-        let leader = self.leader();
-        let is_had = |it: &&Piece| {
-            it.date + SAME_DATE < last.end()
-                || it.number() <= last.number()
-                || it.seqs.start != it.keyframe
-        };
         // Two runs' dates agree only as well as their machines' clocks.
         let is_earlier =
             |it: &&Piece| it.epoch.run() != piece.epoch.run() || it.middle() < piece.date;
-        let is_leaders =
-            |it: &&Piece| leader.pieces.back().map(Piece::rendition) == Some(it.rendition());
-        let lacked = leader.pieces.iter().skip_while(is_had);
-        lacked.take_while(is_earlier).take_while(is_leaders).cloned().collect()
+        let lacked =
+            stand_ins::lacked_by(self.timeline(piece.rendition()), &self.index, piece.date);
+        lacked.into_iter().take_while(is_earlier).cloned().collect()
+    }
+
+    /// Whether `piece` is to be left out. It is the end of what a rendition had before it stopped, which is cut
+    /// only when that returns, and by then a stand-in has its number.
+    pub fn passes_over(&mut self, piece: &Piece) -> bool {
+        let rendition = piece.rendition();
+        let is_passed = !(piece.follows_break || self.lacks_end[rendition])
+            && stand_ins::may_be_listed(self.timeline(rendition), &self.index);
+        self.lacks_end[rendition] |= is_passed;
+        is_passed
     }
 
     /// Whether another rendition has had more discontinuities by the time of `piece`. Players match

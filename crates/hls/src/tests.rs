@@ -16,7 +16,7 @@ use super::names::{Content, File, Secret, Track};
 use super::numbering::{Jump, Numbering};
 use super::pieces::{Piece, Pieces, TARGETS};
 use super::playlist::{self, Form};
-use super::{idle, live, master, story};
+use super::{idle, live, master, stand_ins, story};
 
 const STEP: Duration = Duration::from_millis(100);
 const START: Duration = Duration::from_secs(1_800_000_000);
@@ -34,6 +34,9 @@ struct Log {
 
 impl Log {
     fn sign(&mut self, piece: Piece, now: Duration) {
+        if self.numbering.passes_over(&piece) {
+            return;
+        }
         let (piece, mut fields) = (self.numbering.add(piece, now), SignedExtensions::default());
         fields.set(HLS_CUT, &piece.to_cut(Epoch::default()));
         let read = Piece::from_cut(&fields.value(HLS_CUT).unwrap(), Epoch::default()).unwrap();
@@ -45,7 +48,9 @@ impl Log {
     fn index(&self) -> Index {
         let mut timelines = live::timelines(&Pieces::from_iter(self.pieces.clone()), None);
         timelines.iter_mut().zip(&self.headings).for_each(|(it, own)| it.heading = own.clone());
-        Index { timelines, window: self.window, is_replay: false }
+        let mut index = Index { timelines, window: self.window, is_replay: false };
+        stand_ins::list(&mut index, false);
+        index
     }
 
     /// Gives a `rendition` these tracks from now on.
@@ -123,7 +128,11 @@ impl Run {
     }
 
     fn step(&mut self, log: &mut Log, is_keyframe: bool) {
-        let step = Step { duration: STEP, bytes: 25_000, frames: 5, ..Step::default() };
+        self.step_or_break(log, is_keyframe, false);
+    }
+
+    fn step_or_break(&mut self, log: &mut Log, is_keyframe: bool, is_break: bool) {
+        let step = Step { duration: STEP, bytes: 25_000, frames: 5, is_break, ..Step::default() };
         let bytes = self.date.as_millis().to_be_bytes();
         if let Some(piece) =
             self.cutter.take_step(self.next, is_keyframe, (&bytes, self.date), step)
@@ -244,6 +253,33 @@ fn after_a_break_vlcs_playlist_goes_on_with_two_segments_and_takes_none_back() {
         let first_growth = lengths.iter().map(|it| it - lengths[0]).find(|&it| it > 0.0).unwrap();
         assert!(lengths.is_sorted() && (first_growth >= 3.5) == (pause_s > 0), "{lengths:?}");
         assert_eq!(listed(&log, Look::Cushioned), listed(&log, Look::Plain));
+    }
+}
+
+#[test]
+fn a_rendition_that_has_stopped_lists_anothers_segments_and_takes_none_back_when_it_returns() {
+    for (stops_at, away) in [(65, 50), (80, 95), (73, 130), (61, 207), (79, 600)] {
+        let (mut log, mut seen) = (Log::default(), BTreeMap::new());
+        let mut runs = [0, 1, 2].map(|it| Run::new(1, it, 0));
+        let returns_at = (stops_at + away + 19) / 20 * 20;
+        for tick in 0..returns_at + 100 {
+            for (rendition, run) in runs.iter_mut().enumerate().rev() {
+                match rendition == 0 && (stops_at..returns_at).contains(&tick) {
+                    true => run.date += STEP,
+                    false => run.step_or_break(
+                        &mut log,
+                        tick % 20 == 0,
+                        rendition == 0 && tick == returns_at,
+                    ),
+                }
+                for (number, segment) in segments(&log.media(0, 0)) {
+                    assert_eq!(*seen.entry(number).or_insert(segment.clone()), segment, "{away}");
+                }
+            }
+            let newest = |rendition| segments(&log.media(rendition, 0)).into_keys().last();
+            let lag = newest(2).zip(newest(0)).map_or(0, |(other, own)| other - own);
+            assert!(lag <= 4, "{lag} segments behind after {tick} of {away}");
+        }
     }
 }
 

@@ -218,6 +218,9 @@ impl Writer {
     }
 
     fn number(&mut self, piece: Piece) {
+        if self.numbering.passes_over(&piece) {
+            return;
+        }
         let mut standing = self.state.standing.lock();
         self.numbering.has_players |= standing.has_players;
         let piece = self.numbering.add(piece, clock::wall());

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Packet;
+use crate::MediaTime;
 
 /// The standard wants a PCR every 100 ms. A step longer than this is a discontinuity, unless sound
 /// filled it or the one before was as long. Some muxers write a PCR only with a picture.
@@ -24,6 +25,10 @@ pub struct PcrTracker {
     /// The PID and the last timestamp of a stream with no PCR, and how far that has played since the last PCR.
     other: Option<(u16, i64)>,
     filled: Duration,
+    /// The last timestamp on the clock's PID, since its last PCR or with it.
+    stamped: Option<MediaTime>,
+    /// That has jumped, and the next PCR will show the same jump.
+    has_jumped: bool,
 }
 
 /// How the program clock has moved.
@@ -47,13 +52,20 @@ impl PcrTracker {
     /// `None` if the packet says nothing of the clock that is followed.
     pub fn push(&mut self, packet: Packet<'_>) -> Option<PcrStep> {
         self.follow_other(packet);
-        let (pid, pcr) = (packet.pid(), packet.pcr()?);
+        let (pid, Some(pcr)) = (packet.pid(), packet.pcr()) else {
+            return self.jumps_unclocked(packet).then_some(PcrStep::Discontinuity);
+        };
         let (last_pid, last_pcr) = self.last.unwrap_or((pid, pcr));
         if pid != last_pid && self.foreign < MAX_FOREIGN {
             self.foreign += 1;
             return None;
         }
         (self.last, self.foreign) = (Some((pid, pcr)), 0);
+        self.stamped = packet.dts_and_pts().map(|(dts, _)| MediaTime::from_ticks(dts));
+        if std::mem::take(&mut self.has_jumped) {
+            (self.was_long, self.other, self.filled) = Default::default();
+            return Some(PcrStep::Advance(Duration::ZERO));
+        }
         let is_same_clock = pid == last_pid && !packet.is_discontinuity();
         let step =
             if pcr < last_pcr { (pcr + WRAP).saturating_sub(last_pcr) } else { pcr - last_pcr };
@@ -63,6 +75,18 @@ impl PcrTracker {
         (self.other, self.filled) = Default::default();
         let is_advance = if is_long { is_slide } else { is_same_clock && step <= MAX_STEP };
         Some(if is_advance { PcrStep::Advance(step) } else { PcrStep::Discontinuity })
+    }
+
+    /// Not every picture has a PCR. The first after a gap must not be taken for the last before it.
+    fn jumps_unclocked(&mut self, packet: Packet<'_>) -> bool {
+        let is_clocks = self.last.is_some_and(|(pid, _)| pid == packet.pid());
+        let Some((dts, _)) = packet.dts_and_pts().filter(|_| is_clocks) else { return false };
+        let (dts, longest) =
+            (MediaTime::from_ticks(dts), if self.was_long { MAX_SLIDE } else { MAX_STEP });
+        let step = self.stamped.replace(dts).map_or(0, |before| dts.ticks_after(before));
+        let jumps = crate::mp4::duration(step.abs()) > longest + self.filled;
+        self.has_jumped |= jumps;
+        jumps
     }
 
     fn follow_other(&mut self, packet: Packet<'_>) {
@@ -102,6 +126,26 @@ mod tests {
     #[test]
     fn the_clock_goes_on_through_its_wrap() {
         assert_eq!(elapsed_s(&Vec::from_iter(95_440..=95_450), 0..0), 10.0);
+    }
+
+    #[test]
+    fn a_gap_is_found_at_its_first_picture_though_that_has_no_pcr_and_only_there() {
+        use crate::ts::samples::{VIDEO_PID, pes};
+        let (mut muxer, mut tracker) = (Muxer::default(), PcrTracker::default());
+        let pictures =
+            [(0, true), (40, false), (80, true), (15_000, false), (15_040, true), (15_080, true)];
+        let jumps = pictures.map(|(ms, has_pcr)| {
+            let (ticks, mut packets) = (millis(1_000 + ms), Vec::new());
+            match has_pcr {
+                true => muxer.write_picture(&[0; 20], true, (ticks, ticks), &mut packets),
+                false => {
+                    packets.extend(pes(VIDEO_PID, true, Some((ticks as u64, ticks as u64)), &[]))
+                }
+            }
+            let mut steps = packets.as_chunks().0.iter().map(|it| tracker.push(Packet(it)));
+            steps.any(|it| it == Some(PcrStep::Discontinuity))
+        });
+        assert_eq!(jumps, [false, false, false, true, false, false]);
     }
 
     #[test]
