@@ -56,6 +56,11 @@ test("Common Encryption plays with a ClearKey licence, and not without", async (
     `frames ${before} and ${after}`,
   );
 
+  // A server's error is no refusal.
+  await page.route("**/licence", (route) => route.fulfill({ status: 503 }), { times: 1 });
+  await page.reload();
+  await until(page, ({ sightings }) => sightings.length >= 10);
+
   await page.goto(`${site}/missing.html`);
   await expectState(page, "no-key", /protected/);
   assert.deepEqual((await read(page)).sightings, []);

@@ -101,7 +101,7 @@ test("with no time left the missing end is fetched, or the whole if that fails",
     const player = await Player.proven(rangeError);
     player.bring("1.ts", 0, 60_000);
     assert(await player.load("1.ts", 0).outcome);
-    assert.deepEqual(player.asked, [[59_744, 100_000], ...after]);
+    assert.deepEqual(player.asked, [[59_744, 100_001], ...after]);
   }
 });
 

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { surely } from "../src/import-again.js";
 import { PlayerFiles } from "../src/player-files.js";
 
 const [FIRST, SECOND] = ["https://a.example", "https://b.example"];
@@ -50,4 +51,10 @@ test("a slow download gets no rival for half a minute, and then has one", async 
 test("it fails once it has failed at both", async (t) => {
   const { hasFailed, asked } = await download(t, { [FIRST]: "dead", [SECOND]: "dead" })(60);
   assert.deepEqual([hasFailed, asked.length], [true, 2]);
+});
+
+test("a bundled module that has failed is asked for at another address each time", async () => {
+  const failure = new TypeError(`error loading dynamically imported module: ${FIRST}/core.js`);
+  const again = () => surely(Promise.reject(failure), async (url) => url);
+  assert.deepEqual([await again(), await again()], [`${FIRST}/core.js?1`, `${FIRST}/core.js?2`]);
 });

@@ -31,7 +31,8 @@ pub fn no_such_page(has_front_page: bool) -> Response {
         <style>body{max-width:40rem;margin:3rem auto;padding:0 1rem;background:#08090c;\
         color:#eef0f5;font-family:system-ui,sans-serif}</style>\
         <p>There is nothing to watch at this address. \
-        The broadcast may have been taken down, or part of the link may be missing.";
+        The broadcast may have been taken down. If part of the link is missing, \
+        copy the whole link again.";
     /// A ticket after the `#`, and a refusal of peers after the `?`, go with the viewer.
     const LINK: &str = "<p><a href=/>See what is on</a><script>\
         for(const link of document.links)[link.search,link.hash]=[location.search,location.hash]\
