@@ -7,10 +7,14 @@ import { bodiesOf, importCount } from "./wasm-file.js";
 /** Two functions are as alike as the runs of this many bytes that they share. */
 const RUN_BYTES = 6;
 /** A run that more functions have than this says nothing of any two. */
-const COMMON = 40;
+const COMMON = 80;
+/** gzip still sees the functions before the last, so each counts for this share of the one after it. See journal 7409. */
+const DECAY = 0.9;
+/** A lesser likeness is forgotten. */
+const FAINT = 0.02;
 
 /**
- * Goes from each function to the likest that is left.
+ * Goes on to the function that is most like the last few.
  * @param {Buffer[]} bodies
  */
 function tour(bodies) {
@@ -24,10 +28,13 @@ function tour(bodies) {
     own.forEach((run) => holders.get(run)?.push(index) ?? holders.set(run, [index])),
   );
   const [order, left] = [/** @type {number[]} */ ([]), new Set(bodies.keys())];
+  /** @type {Map<number, number>} */
+  const likeness = new Map();
   for (let last = 0; left.delete(last);) {
     order.push(last);
-    /** @type {Map<number, number>} */
-    const likeness = new Map();
+    likeness.forEach((value, other) =>
+      value < FAINT || other === last ? likeness.delete(other) : likeness.set(other, DECAY * value),
+    );
     for (const run of runs[last]) {
       const all = holders.get(run) ?? [];
       for (const other of all.length < COMMON ? all.filter((it) => left.has(it)) : [])
