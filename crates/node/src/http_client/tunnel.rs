@@ -384,6 +384,7 @@ mod tests {
             driver: Waker::noop().clone(),
             address,
             url: format!("http://{address}"),
+            is_free: true,
             secret: TabSecret::default(),
             state: TrackerSocket::default(),
             link: None,
