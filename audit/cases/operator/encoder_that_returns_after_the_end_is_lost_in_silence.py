@@ -1,56 +1,64 @@
 """An origin that serves the replay takes a returning encoder's key, drops its video, and tells nobody (P74, P78, P131).
 
 The guide's `rewind` and `end-after`, and a half-time that is longer than `end-after`. The control's is shorter.
-It passes if the second half is recorded, or if the origin says or warns of anything once the encoder is back.
+The second half must be recorded, and played to a newcomer. So it must by a pair that restarts at half-time, and which
+must still say that the first half is over.
 """
 
+import json
 import time
 
 from _site import (
+    at,
     configure,
     encoder,
     failed,
-    log,
-    notes,
+    link,
     obs,
-    said,
+    pair,
+    plays,
     seconds_exported,
     set_up,
     start,
     stop,
     verdict,
-    warnings,
     wipe,
 )
 
-HALF = 12
+HALF, SETTINGS = 12, ('rewind = "3h"', "end-after = 10")
 
 
-def match(half_time):
-    configure("live", 'rewind = "3h"', "end-after = 10")
-    start("live")
-    _, first = encoder("live")
+def match(half_time, machines=("live",), restarts=False):
+    """Returns what is wrong."""
+    if len(machines) > 1:
+        pair(*SETTINGS)
+    else:
+        configure("live", *SETTINGS)
+        start("live")
+    _, first = encoder(*machines)
     time.sleep(HALF)
     stop(first)
     time.sleep(half_time)
-    mark, sent = len(log("live")), len(said("send"))
-    second = obs(begin=60)
-    time.sleep(HALF)
-    told = [it for it in notes("live", mark) if "has passed" not in it] + warnings("live")
-    accepted = said("send")[sent:].count("Sending to")
-    result = seconds_exported("live"), told, accepted, second.poll() is None
-    wipe("live")
-    return result
+    faults = []
+    for it in machines * restarts:
+        start(it, "restart")
+        time.sleep(2)
+        if (state := json.loads(at(it, f"curl -s https://{it}.test/status"))["state"]) != "over":
+            faults.append(f"{it} says {state} after a restart")
+    obs(begin=60)
+    began = time.time()
+    if not plays(link(), 10):
+        faults.append("the second half is not played")
+    time.sleep(began + HALF - time.time())
+    exported = {it: seconds_exported(it) for it in machines}
+    faults += [f"{it} exports {seconds:.1f} s" for it, seconds in exported.items() if seconds < 1.7 * HALF]
+    print(f"a half-time of {half_time} s: exported {exported} of {2 * HALF} s; {faults}")
+    wipe(*machines)
+    return faults
 
 
-set_up("live")
-control = match(half_time=4)
-print("control: {:.1f} s exported, and the origin said {}".format(*control[:2]))
-if control[0] < 1.7 * HALF:
+set_up("live", "standby")
+if match(half_time=4):
     failed("the control lost video")
-exported, told, accepted, is_running = match(half_time=20)
-print(f"the encoder saw no error: {is_running}; `send` said 'Sending to' {accepted} times; the origin said {told}")
-verdict(
-    exported < 1.7 * HALF and not told,
-    f"{exported:.1f} s of {2 * HALF} were recorded, and the origin gave {len(told)} notes or warnings",
-)
+faults = match(half_time=20) + match(30, ("live", "standby")) + match(30, ("live", "standby"), restarts=True)
+verdict(faults, "; ".join(faults) or "the second half was recorded and played")

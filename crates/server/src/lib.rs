@@ -25,9 +25,9 @@ mod validity;
 pub use certificate_files::CertificateFiles;
 pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
-    EncoderDirectory, Encoders, Ingest, IngestBuilder, IngestError, IngestTimestamper, Input,
-    KeyedProtocol, LateEncoder, Protocol, Renditions, Rung, SrtCipher, SrtEvent, SrtListener,
-    UsedHandshakes,
+    EncoderDirectory, Encoders, Ingest, IngestBuilder, IngestError, IngestTimestamper, Inlets,
+    Input, KeyedProtocol, LateEncoder, Protocol, Renditions, Rung, SrtCipher, SrtEvent,
+    SrtListener, UsedHandshakes,
 };
 pub use recorder::{Progress, Recorder};
 pub use server::{

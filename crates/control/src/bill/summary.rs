@@ -264,6 +264,12 @@ impl Tally {
         }
     }
 
+    /// Another run follows on the same socket, so all counts but its bytes begin again.
+    pub fn begin_again(&mut self) {
+        self.summary = self.corrected();
+        (self.counts[0], self.fetched, self.overestimate) = Default::default();
+    }
+
     /// Those who watch live or old video.
     pub fn watching(&self, snapshot: &Snapshot) -> usize {
         snapshot.audience.watching + audience::of_old_video(snapshot, self.stopped_share)

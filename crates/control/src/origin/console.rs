@@ -4,18 +4,19 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::Receiver;
 
 use anyhow::{Result, ensure};
 use swarmcast_media::Damage;
+use swarmcast_node::clock;
 use swarmcast_proto::{Sample, TimeDelta};
 use swarmcast_server::gateway::PublicStatus;
 use swarmcast_server::monitor::{Reading, ScreenTotals};
-use swarmcast_server::{Event, Server, Snapshot};
+use swarmcast_server::{Change, Event, Inlets, Server, Snapshot};
 use swarmcast_store::rewind::RewindStats;
 
 use super::dashboard::{self, Flow};
 use super::edge::EdgeMeter;
+use super::next_broadcast::OtherOrigin;
 use super::offload::playing_share;
 use super::paid_partner::PaidPartner;
 use super::reload::Reloader;
@@ -29,6 +30,26 @@ use crate::reporter::Reporter;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 
+/// An encoder that has come after the end waits no longer than this for that end to be logged.
+const LONGEST_ENDING: TimeDelta = TimeDelta::secs(1);
+
+/// What may follow a broadcast.
+#[derive(Clone, Copy)]
+pub struct Sequel<'a> {
+    /// `None` unless every input is a listener.
+    pub inlets: Option<&'a Inlets>,
+    /// See [`next_broadcast::watch`](super::next_broadcast::watch).
+    pub watch_other: &'a dyn Fn(bool) -> Option<OtherOrigin>,
+    /// The broadcast ended before this program started.
+    pub is_over: bool,
+}
+
+impl Sequel<'_> {
+    fn has_caller(&self) -> bool {
+        self.inlets.is_some_and(Inlets::has_caller)
+    }
+}
+
 pub struct Console {
     status: Status,
     status_line: StatusLine,
@@ -39,6 +60,9 @@ pub struct Console {
     renewals: Renewals,
     public_status: PublicStatus,
     readings: Readings,
+    replay: Option<rewind::Replay>,
+    /// Set by SIGUSR1.
+    end_alone: Arc<AtomicBool>,
 }
 
 impl Console {
@@ -49,8 +73,10 @@ impl Console {
         (trackers, paid_partner): (TrackerWatch, Option<PaidPartner>),
         renewals: Renewals,
         public_status: PublicStatus,
-    ) -> Self {
-        Self {
+    ) -> Result<Self> {
+        let end_alone = Arc::<AtomicBool>::default();
+        signal_hook::flag::register(signal_hook::consts::SIGUSR1, end_alone.clone())?;
+        Ok(Self {
             status,
             status_line: StatusLine::default(),
             reporter,
@@ -60,65 +86,104 @@ impl Console {
             renewals,
             public_status,
             readings,
-        }
+            replay: None,
+            end_alone,
+        })
     }
 
-    /// Runs `server` until its broadcast ends, or it is asked to `stop`.
-    /// A replay lasts until `watch_other` says that the other origin is on air.
-    pub fn run(
-        mut self,
-        mut server: Server,
+    /// Runs `server` until its broadcast and its replay are over, or it is asked to `stop`.
+    /// Returns the inlets of another broadcast, if one is to begin.
+    pub fn run<'a>(
+        &mut self,
+        server: &mut Server,
         stop: &Stop,
-        watch_other: impl FnOnce() -> Option<Receiver<()>>,
-    ) -> Result<()> {
-        // It is dropped before the console, which must tell what closing its log finds.
-        let server = &mut server;
-        let end_alone = Arc::<AtomicBool>::default();
-        signal_hook::flag::register(signal_hook::consts::SIGUSR1, end_alone.clone())?;
+        sequel: Sequel<'a>,
+    ) -> Result<Option<&'a Inlets>> {
+        server.apply(Change::TrackerPolicy(self.trackers.policy()))?;
+        self.paid_partner.iter().for_each(|it| it.guard(server));
+        let mut called = None;
         server.run(|server| {
-            if end_alone.swap(false, Ordering::Relaxed) {
+            if sequel.is_over {
+                return ControlFlow::Break(());
+            }
+            if self.end_alone.swap(false, Ordering::Relaxed) {
                 self.status.note(
                     "Once its input has ended, this origin will not wait for a silent partner.",
                 );
                 server.end_alone_after(TimeDelta::ZERO);
             }
             self.update(server);
-            if stop.is_asked() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            called = called.or_else(|| sequel.has_caller().then(clock::now));
+            let gives_way = |at| server.is_finished() || clock::now() - at > LONGEST_ENDING;
+            let is_cut_short = stop.is_asked() || called.is_some_and(gives_way);
+            if is_cut_short { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         tell_events(server, &self.status);
         let snapshot = server.snapshot();
-        self.readings.count(&snapshot, TimeDelta::ZERO);
-        self.status.note(summary(&snapshot));
-        if snapshot.pipeline.rewind.is_some() && !stop.is_asked() && !server.awaits_end() {
-            self.serve_replay(server, stop, watch_other())?;
+        if !sequel.is_over {
+            self.readings.count(&snapshot, TimeDelta::ZERO);
+            self.status.note(summary(&snapshot));
         }
-        Ok(())
+        let has_replay = snapshot.pipeline.rewind.is_some() && !server.awaits_end();
+        let is_on_air = (sequel.is_over || (has_replay && called.is_none() && !stop.is_asked()))
+            && self.serve_replay(server, stop, sequel)?;
+        if stop.is_asked() || !(is_on_air || sequel.has_caller()) {
+            return Ok(None);
+        }
+        self.readings.count(&server.replay_snapshot(), TimeDelta::ZERO);
+        let cause = if is_on_air { "The other origin is on air" } else { "An encoder has come" };
+        self.status.note(format!("{cause}, so another broadcast begins."));
+        Ok(sequel.inlets)
+    }
+
+    /// Gives the `server` of another broadcast the settings that have changed since the start.
+    pub fn begin_again(&mut self, server: &mut Server) -> Result<()> {
+        if let Some(replay) = self.replay.take() {
+            replay.end();
+            self.public_status
+                .set(&Reading { state: Flow::NoInput.name(), ..Reading::default() }, false);
+        }
+        self.status_line.read = Meter::default();
+        self.readings.begin_again();
+        self.reloader.begin_again(server)
     }
 
     /// The gateway's own threads do the serving. Certificates, settings and readings go on as before.
-    fn serve_replay(
-        &mut self,
-        server: &mut Server,
-        stop: &Stop,
-        other_on_air: Option<Receiver<()>>,
-    ) -> Result<()> {
-        let Some(gateway) = self.renewals.gateway() else { return Ok(()) };
-        rewind::begin_replay(&gateway, &self.public_status)?;
+    /// Returns whether it has ended because the other origin is on air.
+    fn serve_replay(&mut self, server: &mut Server, stop: &Stop, sequel: Sequel) -> Result<bool> {
+        let gateway = self.renewals.gateway();
+        if gateway.is_none() && !sequel.is_over {
+            return Ok(false);
+        }
+        let status = self.public_status.clone();
+        self.replay = gateway.map(|it| rewind::Replay::begin(it, status)).transpose()?;
         self.public_status.set(&Reading::default(), false);
-        self.status.note("The same link now plays the replay, until this program is stopped.");
-        while !stop.is_asked() {
-            ensure!(
-                other_on_air.as_ref().is_none_or(|it| it.try_recv().is_err()),
-                "the other origin is on air, so the broadcast is not over; start this one again to stand by"
-            );
+        let or_else = if sequel.inlets.is_some() { " or an encoder comes" } else { "" };
+        self.status.note(format!(
+            "The same link now plays the replay, until this program is stopped{or_else}."
+        ));
+        let other = (sequel.watch_other)(sequel.is_over);
+        while !stop.is_asked() && !sequel.has_caller() {
+            if other.as_ref().is_some_and(OtherOrigin::is_on_air) {
+                ensure!(
+                    sequel.inlets.is_some(),
+                    "the other origin is on air, so the broadcast is not over; start this one again to stand by"
+                );
+                return Ok(true);
+            }
+            sequel
+                .inlets
+                .iter()
+                .flat_map(|it| it.take_notices())
+                .for_each(|it| self.status.note(it));
             self.renewals.update(server.socket_mut(), &self.status);
             self.reloader.update(server, &self.status);
             if self.reporter.is_due() {
                 self.report(&Sample::default(), &server.replay_snapshot());
             }
-            server.keep_copying(swarmcast_node::clock::now() + TimeDelta::millis(100))?;
+            server.keep_copying(clock::now() + TimeDelta::millis(100))?;
         }
-        Ok(())
+        Ok(false)
     }
 
     fn update(&mut self, server: &mut Server) {
@@ -189,6 +254,12 @@ impl Readings {
         readings.tally.summary = readings.ledger.counted();
         readings.sent_before = readings.tally.summary.sent_bytes;
         readings
+    }
+
+    /// The snapshots that follow are of another run on the same socket.
+    fn begin_again(&mut self) {
+        (self.input, self.edge, self.trackers) = Default::default();
+        self.tally.begin_again();
     }
 
     pub fn summary(&self) -> Summary {

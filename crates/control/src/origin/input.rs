@@ -14,8 +14,8 @@ use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::{MAX_RENDITIONS, Rate, StreamKey, TimeDelta};
 use swarmcast_server::gateway::Tls;
 use swarmcast_server::{
-    Ingest, IngestBuilder, IngestTimestamper, KeyedProtocol, LateEncoder, Protocol, Renditions,
-    Rung, SrtCipher, UsedHandshakes,
+    Ingest, IngestBuilder, IngestTimestamper, Inlets, KeyedProtocol, LateEncoder, Protocol,
+    Renditions, Rung, SrtCipher, UsedHandshakes,
 };
 use swarmcast_store::log::input::InputTap;
 use url::Url;
@@ -162,6 +162,15 @@ impl EncoderArgs {
 }
 
 impl Args {
+    /// Whether every input is an encoder that calls us.
+    pub fn only_listens(&self) -> bool {
+        self.input.iter().all(|source| matches!(source, Source::Encoder(..)))
+    }
+
+    fn end_after(&self) -> Option<Duration> {
+        self.end_after.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
     /// Whether the broadcast is for the hls.js loader, and not for our own players.
     pub fn follows_hls(&self) -> bool {
         self.input.iter().any(|source| matches!(source, Source::Hls(_)))
@@ -260,6 +269,7 @@ pub fn watch_stdin() -> IngestTimestamper {
 }
 
 /// What the inputs need of the rest of the origin.
+#[derive(Clone, Copy)]
 pub struct Context<'a> {
     pub data: &'a Path,
     pub stream: StreamKey,
@@ -272,16 +282,22 @@ pub struct Context<'a> {
     pub tls: Option<&'a Tls>,
 }
 
-/// Opens the inputs, and tells the operator how an encoder can reach each. It also returns where
-/// they listen for TCP.
-pub fn start(
+/// The inputs of an origin that has just started.
+pub struct Started {
+    pub ingest: Ingest,
+    /// If an encoder can begin another broadcast once this one is over.
+    pub inlets: Option<Inlets>,
+    /// Where they listen for TCP.
+    pub listeners: Vec<SocketAddr>,
+}
+
+/// What one broadcast's inputs have in common.
+fn builder(
     args: &Args,
-    Context { data, stream, is_standby, needs_tickets, max_delay, advertised, tls }: Context,
-    stdin: IngestTimestamper,
+    Context { data, stream, needs_tickets, max_delay, .. }: Context,
     tap: InputTap,
     socket: &mut WebRtc,
-    status: &Status,
-) -> Result<(Ingest, Vec<SocketAddr>)> {
+) -> Result<IngestBuilder> {
     let mut ingest = Ingest::builder(renditions(args, needs_tickets)?, socket.beneath().waker())?;
     ingest.save_through(tap);
     let schedule = data.join(SCHEDULE_FILE);
@@ -294,6 +310,39 @@ pub fn start(
     })?;
     args.encoders.configure(&mut ingest, max_delay);
     ingest.declare_delays(args.input_delay.clone());
+    let patience = args.end_after().and_then(|it| resumed_wait::patience(data, &stream, it));
+    ingest.set_first_patience(patience);
+    Ok(ingest)
+}
+
+/// The inputs of the next broadcast, from the `inlets` of the last.
+pub fn reopen(
+    args: &Args,
+    context: Context,
+    inlets: &Inlets,
+    tap: InputTap,
+    socket: &mut WebRtc,
+) -> Result<Ingest> {
+    let mut ingest = builder(args, context, tap, socket)?;
+    ingest.reopen(inlets, args.end_after());
+    Ok(ingest.build())
+}
+
+/// Opens the inputs, and tells the operator how an encoder can reach each. If the broadcast
+/// `is_over`, encoders wait for the next.
+pub fn start(
+    args: &Args,
+    (context, is_over): (Context, bool),
+    stdin: IngestTimestamper,
+    tap: InputTap,
+    socket: &mut WebRtc,
+    status: &Status,
+) -> Result<Started> {
+    let Context { data, is_standby, advertised, tls, .. } = context;
+    let mut ingest = builder(args, context, tap, socket)?;
+    if is_over {
+        ingest.stay_closed();
+    }
     for (language, path) in &args.subtitles {
         let added = ingest.add_subtitles(language, path);
         added.map_err(|error| {
@@ -302,8 +351,7 @@ pub fn start(
     }
     let (mut stdin, mut listeners) = (Some(stdin), Vec::new());
     let mut protocols = Protocols::new(&args.encoders, data, is_standby, tls);
-    let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
-    ingest.set_first_patience(end_after.and_then(|it| resumed_wait::patience(data, &stream, it)));
+    let end_after = args.end_after();
     // Opening a named pipe waits for its writer, which may open several in any order.
     let pipes: Vec<_> =
         args.input.clone().into_iter().map(|it| thread::spawn(|| open_pipe(it))).collect();
@@ -336,7 +384,7 @@ pub fn start(
             }
         }
     }
-    Ok((ingest.build(), listeners))
+    Ok(Started { inlets: ingest.inlets(), ingest: ingest.build(), listeners })
 }
 
 fn renditions(args: &Args, needs_tickets: bool) -> Result<Renditions> {

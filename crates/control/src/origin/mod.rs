@@ -45,7 +45,7 @@ use swarmcast_store::log::{DataFolder, DiskWatch, Log};
 use crate::signals::Stop;
 use crate::status::Status;
 use crate::{address, bill, link_file, ticket};
-use console::{Console, Readings};
+use console::{Console, Readings, Sequel};
 use reload::{Reloader, Settings};
 pub use server_args::ServerArgs;
 
@@ -59,7 +59,7 @@ Examples:
   swarmcast origin --data match --cap 12Mbit --input https://cdn.example.org/live/master.m3u8 --public-input
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
-The broadcast ends when a file or pipe does; an encoder may leave and come back.
+The broadcast ends when a file or pipe does; an encoder may leave and come back, even during a replay.
 After a signal or a crash, viewers wait for a restart.
 Edits to cap, when-full, bitrate, edge-budget, ticket-issuer and rtp in the --config file take effect on air.";
 
@@ -136,7 +136,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
     let certificate = args.browsers.certificate(&name, args.domain.acme(&args.data))?;
-    let (tls, needs_tickets) = (certificate.tls.as_ref(), link.paid);
+    let (tls, needs_tickets) = (certificate.tls.clone(), link.paid);
     let max_delay = args.max_delay();
     let context = input::Context {
         data: &args.data,
@@ -145,10 +145,14 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
         needs_tickets,
         max_delay,
         advertised: host,
-        tls,
+        tls: tls.as_ref(),
     };
-    let (ingest, mut listeners) =
-        input::start(&args.input, context, stdin, log.save_input(), &mut socket, &status)?;
+    let is_over = args.rewind.is_some()
+        && args.input.only_listens()
+        && next_broadcast::is_awaited(&args.data, &stream);
+    let tap = log.save_input();
+    let input::Started { ingest, inlets, mut listeners } =
+        input::start(&args.input, (context, is_over), stdin, tap, &mut socket, &status)?;
     listeners.insert(0, socket.beneath().local_addr()?);
     let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, Some(cap_file));
 
@@ -189,25 +193,40 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     }
     let reloader = Reloader::start(settings, reread, nginx, kernel_limit);
     let public_status = objects.status.clone();
-    let (server_key, folder, bitrates) =
-        (key.clone(), args.data.clone(), args.input.bitrate.clone());
-    let parts = Parts { key, server_key, tickets, folder, log, ingest, objects, bitrates };
-    let mut server = assemble((args, &args.input.encoders), parts, socket)?;
-    server.apply(swarmcast_server::Change::TrackerPolicy(trackers.policy()))?;
-    if let Some(seconds) = args.input.end_after {
-        server.end_alone_after(TimeDelta::secs(seconds.into()));
-    }
-    paid_partner.iter().for_each(|it| it.guard(&mut server));
+    let server_of = |log, ingest, socket| -> Result<Server> {
+        let parts = Parts {
+            key: key.clone(),
+            server_key: key.clone(),
+            tickets: tickets.clone(),
+            folder: args.data.clone(),
+            log,
+            ingest,
+            objects: objects.clone(),
+            bitrates: args.input.bitrate.clone(),
+        };
+        let mut server = assemble((args, &args.input.encoders), parts, socket)?;
+        if let Some(seconds) = args.input.end_after {
+            server.end_alone_after(TimeDelta::secs(seconds.into()));
+        }
+        Ok(server)
+    };
     let readings = Readings::new(ledger, args.dashboard.prices, &args.data);
-    Console::new(
-        status,
-        (reporter, readings),
-        reloader,
-        (trackers, paid_partner),
-        renewals,
-        public_status,
-    )
-    .run(server, &stop, || args.standby.other().map(|it| next_broadcast::watch(&link, &it)))
+    let watches = (trackers, paid_partner);
+    let mut console =
+        Console::new(status, (reporter, readings), reloader, watches, renewals, public_status)?;
+    // It is dropped before the console, which must tell what closing its log finds.
+    let mut server = server_of(log, ingest, socket)?;
+    let watch_other = |is_late| Some(next_broadcast::watch(&link, &args.standby.other()?, is_late));
+    let mut sequel = Sequel { inlets: inlets.as_ref(), watch_other: &watch_other, is_over };
+    while let Some(inlets) = console.run(&mut server, &stop, sequel)? {
+        let mut socket = server.into_socket();
+        let mut log = open_log(args, DataFolder::lock(&args.data)?, &key)?;
+        let ingest = input::reopen(&args.input, context, inlets, log.save_input(), &mut socket)?;
+        args.standby.await_backfill(&objects.past);
+        (server, sequel.is_over) = (server_of(log, ingest, socket)?, false);
+        console.begin_again(&mut server)?;
+    }
+    Ok(())
 }
 
 pub fn open_log(args: &ServerArgs, folder: DataFolder, key: &SigningKey) -> Result<Log> {

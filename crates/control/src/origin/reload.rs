@@ -163,6 +163,22 @@ impl Reloader {
         self.input.note(clock::now(), bytes);
     }
 
+    /// Gives a new `server` the settings that are in force.
+    pub fn begin_again(&mut self, server: &mut impl Target) -> Result<()> {
+        self.input.readings.clear();
+        let Settings { cap, when_full, bitrates, edge_budget, issuers, rtp, .. } =
+            self.current.clone();
+        let changes = [
+            Change::Cap(cap),
+            Change::WhenFull(when_full.into()),
+            Change::TicketIssuers(issuers),
+            Change::Rtp(rtp.into()),
+            Change::Bitrates(bitrates),
+        ];
+        let budget = edge_budget.filter(|_| self.nginx.is_some()).map(Change::EdgeBudget);
+        Ok(changes.into_iter().chain(budget).try_for_each(|it| server.apply(it))?)
+    }
+
     pub fn cap(&self) -> Rate {
         self.current.cap
     }

@@ -1,11 +1,12 @@
 //! `--rewind`: setting it up, its figures, and the replay after the end.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::Result;
 use swarmcast_node::Egress;
 use swarmcast_proto::{SigningKey, TicketPolicy, TimeDelta};
-use swarmcast_server::gateway::{Gateway, PublicStatus};
+use swarmcast_server::gateway::{Gateway, PublicStatus, Site};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_store::log::{Archive, PastWatch};
 use swarmcast_store::rewind::{Rewind, RewindBudget, RewindConfig, RewindStats};
@@ -61,14 +62,30 @@ pub fn replay_page(html: &str) -> String {
     html.replacen("<swarmcast-player", "<swarmcast-player replay", 1)
 }
 
-/// Has the `gateway` of a lone stream say that it is over.
-pub fn begin_replay(gateway: &Gateway, status: &PublicStatus) -> Result<()> {
-    let mut site = gateway.sites().get("").unwrap_or_default();
-    site.refuse_tabs();
-    site.page = site.page.map(|it| it.with_html(&replay_page(&it.html()?), true)).transpose()?;
-    gateway.sites().insert("", site);
-    status.note_end();
-    Ok(())
+/// While this lasts, the gateway of a lone stream says that it is over.
+pub struct Replay {
+    gateway: Arc<Gateway>,
+    status: PublicStatus,
+    live_site: Site,
+}
+
+impl Replay {
+    pub fn begin(gateway: Arc<Gateway>, status: PublicStatus) -> Result<Self> {
+        let live_site = gateway.sites().get("").unwrap_or_default();
+        let mut site = live_site.clone();
+        site.refuse_tabs();
+        site.page =
+            site.page.map(|it| it.with_html(&replay_page(&it.html()?), true)).transpose()?;
+        gateway.sites().insert("", site);
+        status.note_end();
+        Ok(Self { gateway, status, live_site })
+    }
+
+    /// Another broadcast begins.
+    pub fn end(self) {
+        self.gateway.sites().insert("", self.live_site);
+        self.status.note_beginning();
+    }
 }
 
 /// Adds the figures of old video to `reading`. The `last` were taken at the reading before.

@@ -108,6 +108,11 @@ impl PublicStatus {
         self.is_over.store(true, Ordering::Relaxed);
     }
 
+    /// Takes that back, since another broadcast begins.
+    pub fn note_beginning(&self) {
+        self.is_over.store(false, Ordering::Relaxed);
+    }
+
     pub(super) fn offer_rewind(&self) {
         self.offers_rewind.store(true, Ordering::Relaxed);
     }

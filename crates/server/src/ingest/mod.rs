@@ -1,6 +1,7 @@
 //! Reads the origin's inputs, each on a thread of its own: a pipe, a file, or one encoder after another.
 
 mod arrivals;
+mod attendance;
 mod dating;
 mod encoder_delays;
 mod encoders;
@@ -10,6 +11,7 @@ mod file;
 mod file_start;
 mod held_pictures;
 pub mod hls;
+mod inlets;
 mod ladder;
 mod ladder_sequel;
 mod late_sound;
@@ -40,6 +42,8 @@ use std::fs::{File, Metadata};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::time::Duration;
@@ -50,12 +54,15 @@ use swarmcast_media::{
 };
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
+use self::attendance::Attendance;
 use self::dating::{Dates, HangUp};
 use self::encoder_delays::EncoderDelays;
 pub use self::encoders::{EncoderDirectory, Encoders};
 pub use self::error::IngestError;
 use self::file::Recording;
 use self::file_start::FileStart;
+use self::inlets::Inlet;
+pub use self::inlets::Inlets;
 pub use self::ladder::Rung;
 pub(crate) use self::ladder_sequel::LadderSequel;
 pub(crate) use self::log_lag::LogLag;
@@ -64,7 +71,7 @@ use self::relief::{Relief, Standing};
 use self::schedule::SUBTITLES;
 pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
-use self::sessions::{LagLimits, Session, SessionQueue};
+use self::sessions::{LagLimits, Session, SessionQueue, SessionReceiver};
 use self::source::{PipeReader, QUEUE, TimestampedBytes};
 pub use self::srt::{
     Cipher as SrtCipher, Event as SrtEvent, Listener as SrtListener, UsedHandshakes,
@@ -163,6 +170,9 @@ pub struct IngestBuilder {
     first_patience: Option<Duration>,
     /// The first, if there is any.
     subtitles_file: Option<Metadata>,
+    attendance: Attendance,
+    inlets: Vec<Inlet>,
+    is_closed: bool,
     reports: SyncSender<Report>,
     source_keyframes: SyncSender<TimestampedBytes>,
     waker: Waker,
@@ -297,35 +307,78 @@ impl IngestBuilder {
     }
 
     /// Listens for encoders, one after another, and returns the address listened on.
-    /// The input ends only if an encoder has left and none has come for `end_after`.
+    /// The inputs end only if each one's encoder has left and none has come for `end_after`.
     pub fn listen(
         &mut self,
         protocol: Protocol,
         address: SocketAddr,
         end_after: Option<Duration>,
     ) -> Result<SocketAddr, IngestError> {
-        self.expect_live(clock::now());
-        let sessions = self.read_sessions(matches!(protocol, Protocol::Udp(_)), end_after);
-        match protocol {
+        let operator = self.ingest.operator.clone();
+        let (bound, inlet) = match protocol {
             Protocol::Udp(senders) => {
-                udp::listen(address, senders, end_after, sessions).map_err(explain)
+                let (bound, port) = udp::listen(address, senders, operator).map_err(explain)?;
+                (bound, Inlet::Udp(port))
             }
             Protocol::Keyed(key, protocol) => {
                 let encoders = Encoders::default();
-                encoders.open(sessions);
-                self.ingest.encoders.push(encoders.clone());
-                protocol.listen(address, EncoderDirectory::of_one(&key, encoders))
+                let streams = EncoderDirectory::of_one(&key, encoders.clone(), operator);
+                (protocol.listen(address, streams)?, Inlet::Keyed(encoders))
             }
+        };
+        if !self.is_closed {
+            self.open(&inlet, end_after);
         }
+        self.inlets.push(inlet);
+        Ok(bound)
+    }
+
+    /// The broadcast is over already, so encoders are kept waiting for [the next](Self::reopen).
+    /// Call it before [`Self::listen`].
+    pub fn stay_closed(&mut self) {
+        self.is_closed = true;
+    }
+
+    /// Its listeners so far, if it has no other input.
+    pub fn inlets(&self) -> Option<Inlets> {
+        let listeners = if self.is_closed { 0 } else { self.inlets.len() };
+        (!self.inlets.is_empty() && self.ingest.open == listeners).then(|| Inlets {
+            all: self.inlets.clone(),
+            operator: self.ingest.operator.clone(),
+            subtitles: self.ingest.subtitles.clone(),
+            subtitles_file: self.subtitles_file.clone(),
+        })
+    }
+
+    /// Takes the inputs and the subtitles of the last broadcast, in place of any others.
+    pub fn reopen(&mut self, inlets: &Inlets, end_after: Option<Duration>) {
+        self.ingest.operator = inlets.operator.clone();
+        self.ingest.subtitles = inlets.subtitles.clone();
+        self.subtitles_file = inlets.subtitles_file.clone();
+        if !inlets.subtitles.is_empty() {
+            inlets.subtitles.begin_again();
+            self.keep_log();
+        }
+        inlets.all.iter().for_each(|inlet| self.open(inlet, end_after));
+    }
+
+    fn open(&mut self, inlet: &Inlet, end_after: Option<Duration>) {
+        let sessions = self.read_sessions(matches!(inlet, Inlet::Udp(_)), end_after);
+        let first_came = match inlet {
+            Inlet::Udp(datagrams) => datagrams.open(sessions, end_after),
+            Inlet::Keyed(encoders) => {
+                self.ingest.encoders.push(encoders.clone());
+                self.attendance.include(encoders.clone());
+                encoders.open(sessions)
+            }
+        };
+        // Input is dated by when its socket was last seen empty.
+        self.expect_live(first_came.unwrap_or_else(clock::now) - TimeDelta::millis(200));
     }
 
     /// Reads `encoders`, which come by listeners that other streams share, until they are hung up on.
     pub fn take_from(&mut self, encoders: &Encoders) {
-        let first_came = encoders.open(self.read_sessions(false, None));
-        // Input is dated by when its socket was last seen empty.
-        let earliest = first_came.unwrap_or_else(clock::now) - TimeDelta::millis(200);
-        self.expect_live(earliest);
-        self.ingest.encoders.push(encoders.clone());
+        self.open(&Inlet::Keyed(encoders.clone()), None);
     }
 
     /// A live input may deliver from then on, and begin with a backlog.
@@ -341,11 +394,13 @@ impl IngestBuilder {
         let (operator, rendition) = (self.ingest.operator.clone(), self.ingest.open);
         let reader = IngestSender { hang_up, is_datagrams, ..self.sender() };
         let tap = reader.tap_for(TsHandling::Package);
+        let is_away = Arc::<AtomicBool>::default();
+        let arrivals = SessionReceiver { admitted, is_away: is_away.clone() };
         reader.run(move |sender| {
-            sender.read_sessions(&admitted, end_after);
+            sender.read_sessions(&arrivals, end_after);
             Ok(())
         });
-        SessionQueue { sender, operator, rendition, limits: self.limits, tap }
+        SessionQueue { sender, is_away, operator, rendition, limits: self.limits, tap }
     }
 
     /// Follows the live HLS stream at `url`, which must be the only input. It ends only if the
@@ -367,6 +422,7 @@ impl IngestBuilder {
 
     fn sender(&mut self) -> IngestSender {
         self.ingest.damage.push(Damage::default());
+        self.attendance.enter(self.ingest.open);
         self.ingest.open += 1;
         self.ingest.undated.push(Undated::default());
         let dates = Dates::new(self.max_delay);
@@ -388,6 +444,7 @@ impl IngestBuilder {
             dates,
             hang_up: None,
             first_patience: self.first_patience,
+            attendance: self.attendance.clone(),
             is_datagrams: false,
             failed_starts: 0,
             subtitles: self.ingest.subtitles.clone(),
@@ -481,6 +538,9 @@ impl Ingest {
             first_patience: None,
             hang_up: None,
             subtitles_file: None,
+            attendance: Attendance::default(),
+            inlets: Vec::new(),
+            is_closed: false,
             reports,
             source_keyframes,
             waker,

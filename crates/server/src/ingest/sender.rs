@@ -12,12 +12,13 @@ use swarmcast_media::{
 };
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
+use super::attendance::Attendance;
 use super::dating::{self, Dates, HangUp, PauseWatch, Remedies};
 use super::file::Recording;
 use super::file_start::FileStart;
 use super::operator::Operator;
 use super::parameter_sets::ParameterSets;
-use super::sessions::{CallReserve, GONE_NOTICE, Joint};
+use super::sessions::{CallReserve, GONE_NOTICE, Joint, SessionReceiver};
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
 use super::stretches::stretches;
@@ -78,6 +79,7 @@ pub struct IngestSender {
     pub hang_up: Option<HangUp>,
     /// See [`IngestBuilder::set_first_patience`](super::IngestBuilder::set_first_patience).
     pub first_patience: Option<Duration>,
+    pub attendance: Attendance,
     /// Its source sends plain UDP.
     pub is_datagrams: bool,
     /// How often ffmpeg has failed since the last part was sent.
@@ -97,6 +99,7 @@ impl IngestSender {
     pub fn run(mut self, work: impl FnOnce(&mut Self) -> Result<(), IngestError> + Send + 'static) {
         thread::spawn(move || {
             let outcome = work(&mut self);
+            self.attendance.leave(self.index);
             self.send(outcome.map(|()| None));
         });
     }
@@ -125,7 +128,7 @@ impl IngestSender {
     }
 
     /// An encoder's mistake is its own: the broadcast waits for the next one.
-    pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
+    pub fn read_sessions(&mut self, admitted: &SessionReceiver, end_after: Option<Duration>) {
         let tap = self.tap.as_ref().filter(|_| self.hang_up.is_some());
         if let Some((stream, ago)) = tap.and_then(|it| it.last_saved(self.index as u8)) {
             self.dates.recall_parting(
@@ -134,8 +137,8 @@ impl IngestSender {
             );
         }
         let (mut patience, mut is_first) = (self.first_patience.unwrap_or(Duration::MAX), true);
-        while let Ok(Session { stream, route, joint, call_reserve, feed }) =
-            admitted.recv_timeout(patience)
+        while let Some(Session { stream, route, joint, call_reserve, feed }) =
+            admitted.next(self.index, patience, &self.attendance)
         {
             self.operator.notify(format!("An encoder connected {route}."));
             (self.joint, self.call_reserve) = (joint, call_reserve);

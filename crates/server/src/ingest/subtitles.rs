@@ -47,9 +47,11 @@ struct Track {
     is_live: bool,
     /// In the order of their starts.
     cues: VecDeque<Cue>,
+    /// All of a file's, as they were read.
+    whole: Vec<Cue>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Cue {
     id: u32,
     start: TimeDelta,
@@ -81,8 +83,20 @@ impl Subtitles {
             let operator = operator.clone();
             thread::spawn(move || subtitles.follow(index, &path, &operator));
         }
-        tracks.push(Track { language: language.into(), is_live, cues: cues.into() });
+        tracks.push(Track {
+            language: language.into(),
+            is_live,
+            cues: cues.clone().into(),
+            whole: cues,
+        });
         Ok(())
+    }
+
+    /// For a new broadcast, whose files count from its own first picture.
+    pub fn begin_again(&self) {
+        let State { tracks, began, places, .. } = &mut *self.0.lock();
+        (*began, *places) = Default::default();
+        tracks.iter_mut().filter(|it| !it.is_live).for_each(|it| it.cues = it.whole.clone().into());
     }
 
     /// The video's beginning was due at `start`.
@@ -164,7 +178,7 @@ impl Subtitles {
             places.push_back((part.came, place));
             place.add_to(part);
         }
-        for Track { language, is_live, cues } in tracks {
+        for Track { language, is_live, cues, .. } in tracks {
             let now = if *is_live { part.came - Instant::ZERO } else { position };
             cues.retain(|cue| cue.end + KEPT > now);
             let part_start = part.time.ticks();
@@ -203,7 +217,12 @@ mod tests {
             let (subtitles, cues) =
                 (Subtitles::default(), webvtt::read(&b"00:00.000 --> 00:03.000\nGoal"[..]));
             let cues = cues.map(|it| Cue::new(1, it.unwrap())).collect();
-            subtitles.0.lock().tracks.push(Track { language: "en".into(), is_live: true, cues });
+            subtitles.0.lock().tracks.push(Track {
+                language: "en".into(),
+                is_live: true,
+                cues,
+                whole: Vec::new(),
+            });
             let mut part = keyframe(Instant::ZERO + TimeDelta::millis(came_ms), 10);
             subtitles.add_to(&mut part, Instant::ZERO);
             part.bytes
@@ -224,6 +243,7 @@ mod tests {
                     language: "en".into(),
                     is_live: false,
                     cues,
+                    whole: Vec::new(),
                 });
                 subtitles.tell_partner();
                 subtitles
@@ -262,7 +282,12 @@ mod tests {
         let (subtitles, came) = (Subtitles::default(), Instant::ZERO + TimeDelta::millis(100));
         let cues = webvtt::read(&b"00:00.000 --> 00:03.000\nGoal"[..]);
         let cues = cues.map(|it| Cue::new(1, it.unwrap())).collect();
-        subtitles.0.lock().tracks.push(Track { language: "en".into(), is_live: true, cues });
+        subtitles.0.lock().tracks.push(Track {
+            language: "en".into(),
+            is_live: true,
+            cues,
+            whole: Vec::new(),
+        });
         let has_cue = |second| {
             let mut part = keyframe(came, second);
             subtitles.add_to(&mut part, Instant::ZERO);

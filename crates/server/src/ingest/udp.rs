@@ -5,17 +5,22 @@
 //! An empty read marks its silence.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use socket2::SockRef;
 use swarmcast_media::{MediaTime, ts};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::dating::time_between;
+use super::operator::Operator;
 use super::sessions::GONE_NOTICE;
 use super::source::TimestampedBytes;
 use super::{IngestError, IngestTimestamper, QUEUE, SessionQueue};
@@ -37,20 +42,48 @@ const LEAST_BACKLOG: TimeDelta = TimeDelta::secs(1);
 const OPEN_WARNING: &str = "UDP has no key, so anyone who reaches the input's port can broadcast. \
     Use srt://. --input-from keeps out other encoders, but not a forger.";
 
+/// A port that is being listened on. Clones share it.
+#[derive(Clone, Default)]
+pub struct Datagrams(Arc<Mutex<Door>>);
+
+#[derive(Default)]
+struct Door {
+    /// The next broadcast's input and its `--end-after`, until the port's thread takes them.
+    next: Option<(SessionQueue, Option<Duration>)>,
+    /// When the first of the video came that waits for it.
+    awaited_since: Option<Instant>,
+}
+
+impl Datagrams {
+    /// Returns when the first came of the datagrams that have been waiting for this.
+    pub fn open(&self, sessions: SessionQueue, end_after: Option<Duration>) -> Option<Instant> {
+        let mut door = self.0.lock();
+        door.next = Some((sessions, end_after));
+        door.awaited_since.take()
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.0.lock().awaited_since.is_some()
+    }
+}
+
+/// Nothing is passed on until it is [opened](Datagrams::open).
 pub fn listen(
     address: SocketAddr,
     senders: Vec<IpAddr>,
-    end_after: Option<Duration>,
-    sessions: SessionQueue,
-) -> Result<SocketAddr, IngestError> {
+    operator: Operator,
+) -> Result<(SocketAddr, Datagrams), IngestError> {
     let timestamper = IngestTimestamper::since(clock::now());
     let (bound, socket) = bind(address).map_err(|error| IngestError::Listen(address, error))?;
+    let is_open = senders.is_empty() && !bound.ip().is_loopback();
+    let (buffer, datagrams) = (vec![0; 1 << 16], Datagrams::default());
+    let mut port = Port { socket, senders, is_open, timestamper, operator, buffer };
+    let door = datagrams.clone();
     thread::spawn(move || {
-        if let Err(error) = receive(&socket, &senders, end_after, timestamper, &sessions) {
-            sessions.operator.notify(format!("The UDP input has failed: {error}"));
-        }
+        let Err(error) = port.serve(&door);
+        port.operator.notify(format!("The UDP input has failed: {error}"));
     });
-    Ok(bound)
+    Ok((bound, datagrams))
 }
 
 pub fn refuse_multicast(address: SocketAddr) -> io::Result<()> {
@@ -68,39 +101,120 @@ fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
     Ok((socket.local_addr()?, socket))
 }
 
-fn receive(
-    socket: &UdpSocket,
-    senders: &[IpAddr],
-    end_after: Option<Duration>,
-    mut timestamper: IngestTimestamper,
-    sessions: &SessionQueue,
-) -> io::Result<()> {
-    use ErrorKind::{Interrupted, TimedOut, WouldBlock};
-    let (mut datagram, mut input) = (vec![0; 1 << 16], UdpInput::new(sessions));
-    let is_open = senders.is_empty() && !socket.local_addr()?.ip().is_loopback();
-    let patience = end_after.map(|it| SILENCE + TimeDelta::micros(it.as_micros() as i64));
-    loop {
-        let found = timestamper.look(socket)?;
-        let silence = input.note_silence(clock::now());
-        if !found && patience.is_some_and(|it| silence > it) {
-            return Ok(());
-        } else if !found {
-            continue;
+type Datagram = (SocketAddr, TimestampedBytes);
+
+struct Port {
+    socket: UdpSocket,
+    senders: Vec<IpAddr>,
+    /// Anyone may send to it.
+    is_open: bool,
+    timestamper: IngestTimestamper,
+    operator: Operator,
+    buffer: Vec<u8>,
+}
+
+impl Port {
+    /// Reads for one broadcast after another.
+    fn serve(&mut self, Datagrams(door): &Datagrams) -> io::Result<Infallible> {
+        let mut early = Waiting::default();
+        loop {
+            let next = {
+                let mut door = door.lock();
+                let is_closed = door.next.is_none();
+                door.awaited_since = early.all.front().map(|it| it.1.0).filter(|_| is_closed);
+                door.next.take()
+            };
+            if let Some((sessions, end_after)) = next {
+                early = self.read_broadcast(door, &sessions, end_after, early)?;
+            } else if self.timestamper.look(&self.socket)?
+                && let Some((from, read)) = self.receive()?
+                && (!early.all.is_empty() || is_video(&read.1))
+            {
+                early.push((from, read));
+            }
         }
-        let (len, from) = match socket.recv_from(&mut datagram) {
-            Err(error) if matches!(error.kind(), WouldBlock | TimedOut | Interrupted) => continue,
+    }
+
+    /// Returns what has come too late for it.
+    fn read_broadcast(
+        &mut self,
+        door: &Mutex<Door>,
+        sessions: &SessionQueue,
+        end_after: Option<Duration>,
+        mut early: Waiting,
+    ) -> io::Result<Waiting> {
+        let mut input = UdpInput::new(sessions);
+        let patience = end_after.map(|it| SILENCE + TimeDelta::micros(it.as_micros() as i64));
+        loop {
+            let found = !early.all.is_empty() || self.timestamper.look(&self.socket)?;
+            let silence = input.note_silence(clock::now());
+            if !found && patience.is_some_and(|it| silence > it) {
+                sessions.is_away.store(true, Ordering::SeqCst);
+                input.holder = None;
+            }
+            // The next broadcast may begin before any datagram has shown that this one is over.
+            if input.holder.is_none() && door.lock().next.is_some() {
+                return Ok(early);
+            }
+            let datagram = match early.pop() {
+                None if found => self.receive()?,
+                held => held,
+            };
+            if let Some((from, read)) = datagram
+                && !input.take(clock::now(), from, read)
+            {
+                early.all.into_iter().for_each(|it| input.waiting.push(it));
+                let mut late = input.waiting;
+                while late.all.front().is_some_and(|(_, (_, bytes))| !is_video(bytes)) {
+                    late.pop();
+                }
+                return Ok(late);
+            }
+        }
+    }
+
+    /// The next datagram, if it is from a sender that is allowed.
+    fn receive(&mut self) -> io::Result<Option<Datagram>> {
+        use ErrorKind::{Interrupted, TimedOut, WouldBlock};
+        let (len, from) = match self.socket.recv_from(&mut self.buffer) {
+            Err(it) if matches!(it.kind(), WouldBlock | TimedOut | Interrupted) => return Ok(None),
             arrival => arrival?,
         };
-        if !senders.is_empty() && !senders.contains(&from.ip().to_canonical()) {
-            sessions.operator.refuse("UDP", from, "it is not in --input-from");
-            continue;
+        if !self.senders.is_empty() && !self.senders.contains(&from.ip().to_canonical()) {
+            self.operator.refuse("UDP", from, "it is not in --input-from");
+            return Ok(None);
         }
-        if is_open {
-            sessions.operator.warn("open_input", OPEN_WARNING.into());
+        if self.is_open {
+            self.operator.warn("open_input", OPEN_WARNING.into());
         }
-        if !input.take(clock::now(), from, (timestamper.earliest(), datagram[..len].to_vec())) {
-            return Ok(());
+        Ok(Some((from, (self.timestamper.earliest(), self.buffer[..len].to_vec()))))
+    }
+}
+
+/// Whether a datagram is MPEG-TS with a frame or its tables. A stray one is no reason to leave a replay.
+fn is_video(bytes: &[u8]) -> bool {
+    let is_packets = bytes.len() >= ts::PACKET_BYTES && bytes[0] == ts::SYNC;
+    (is_packets && !ts::is_padding(bytes)) || ts::frame_starts(bytes).next().is_some()
+}
+
+/// The newest of the datagrams that cannot be passed on yet.
+#[derive(Default)]
+struct Waiting {
+    all: VecDeque<Datagram>,
+    bytes: usize,
+}
+
+impl Waiting {
+    fn push(&mut self, (from, read): Datagram) {
+        self.bytes += read.1.len();
+        self.all.push_back((from, read));
+        while self.all.len() > MAX_WAITING || self.bytes > MAX_WAITING_BYTES {
+            self.pop();
         }
+    }
+
+    fn pop(&mut self) -> Option<Datagram> {
+        self.all.pop_front().inspect(|(_, (_, bytes))| self.bytes -= bytes.len())
     }
 }
 
@@ -109,8 +223,7 @@ struct UdpInput<'a> {
     sessions: &'a SessionQueue,
     holder: Option<Holder>,
     /// What others have sent since the holder was last heard. One of them may be its successor.
-    waiting: VecDeque<(SocketAddr, TimestampedBytes)>,
-    waiting_bytes: usize,
+    waiting: Waiting,
 }
 
 /// The sender that holds the input.
@@ -127,7 +240,7 @@ struct Holder {
 
 impl<'a> UdpInput<'a> {
     fn new(sessions: &'a SessionQueue) -> Self {
-        Self { sessions, holder: None, waiting: VecDeque::new(), waiting_bytes: 0 }
+        Self { sessions, holder: None, waiting: Waiting::default() }
     }
 
     /// Returns how long the holder has been silent.
@@ -141,19 +254,18 @@ impl<'a> UdpInput<'a> {
         now - holder.heard
     }
 
-    /// Returns `false` if the input has ended.
+    /// Returns `false` if the input has ended, and leaves the datagram waiting.
     fn take(&mut self, now: Instant, from: SocketAddr, read: TimestampedBytes) -> bool {
         self.holder.take_if(|it| it.address != from && now - it.heard > TAKEOVER_SILENCE);
         if self.holder.as_ref().is_some_and(|it| it.address != from) {
-            self.keep_waiting(from, read);
+            self.waiting.push((from, read));
             return true;
         }
-        let waited = self
-            .waiting
-            .drain(..)
+        let waited = std::mem::take(&mut self.waiting)
+            .all
+            .into_iter()
             .filter(|(sender, (came, _))| *sender == from && now - *came < SILENCE);
         let mut reads = Vec::from_iter(waited.map(|(_, read)| read).chain([read]));
-        self.waiting_bytes = 0;
         if let Some(holder) = &mut self.holder
             && let Some(earlier) = holder.undecided.take()
         {
@@ -176,6 +288,7 @@ impl<'a> UdpInput<'a> {
                 None,
                 None,
             ) {
+                reads.into_iter().for_each(|read| self.waiting.push((from, read)));
                 return false;
             }
             let (times, undecided) = Default::default();
@@ -183,16 +296,6 @@ impl<'a> UdpInput<'a> {
         }
         self.holder.take_if(|holder| !reads.into_iter().all(|read| holder.pass(now, read)));
         true
-    }
-
-    fn keep_waiting(&mut self, from: SocketAddr, read: TimestampedBytes) {
-        self.waiting_bytes += read.1.len();
-        self.waiting.push_back((from, read));
-        while (self.waiting.len() > MAX_WAITING || self.waiting_bytes > MAX_WAITING_BYTES)
-            && let Some((_, (_, oldest))) = self.waiting.pop_front()
-        {
-            self.waiting_bytes -= oldest.len();
-        }
     }
 }
 
@@ -226,6 +329,7 @@ mod tests {
         let (sender, admitted) = mpsc::sync_channel(2);
         let sessions = SessionQueue {
             sender,
+            is_away: Default::default(),
             operator: Default::default(),
             rendition: 0,
             limits: Default::default(),
@@ -262,6 +366,7 @@ mod tests {
         let (sender, admitted) = mpsc::sync_channel(2);
         let sessions = SessionQueue {
             sender,
+            is_away: Default::default(),
             operator: Default::default(),
             rendition: 0,
             limits: Default::default(),

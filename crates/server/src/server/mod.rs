@@ -221,6 +221,11 @@ impl Server {
         })
     }
 
+    /// See [`Origin::is_finished`].
+    pub fn is_finished(&self) -> bool {
+        self.driver.role().is_finished(clock::now())
+    }
+
     /// Whether it keeps old video, and has neither signed the broadcast's end nor had that from the other origin.
     pub fn awaits_end(&self) -> bool {
         !self.driver.role().is_active()

@@ -21,8 +21,8 @@ pub struct EncoderDirectory {
 
 impl EncoderDirectory {
     /// For a listener that has one stream, whatever encoders call it.
-    pub(in crate::ingest) fn of_one(key: &str, encoders: Encoders) -> Self {
-        let directory = Self { operator: encoders.operator(), ..Self::default() };
+    pub(in crate::ingest) fn of_one(key: &str, encoders: Encoders, operator: Operator) -> Self {
+        let directory = Self { operator, ..Self::default() };
         directory.insert("", key, encoders);
         directory
     }

@@ -114,10 +114,24 @@ impl Encoders {
 
     /// The same, unless an encoder is connected. Returns whether it has.
     pub fn close_if_unused(&self) -> bool {
-        let mut state = self.0.state.lock();
-        let is_unused = state.switcher.connections().len() == 0;
-        state.sessions.take_if(|_| is_unused);
+        Self::close_all_if_unused(std::slice::from_ref(self))
+    }
+
+    /// The same for several inputs, of which all end or none.
+    pub(super) fn close_all_if_unused(all: &[Self]) -> bool {
+        let states = Vec::from_iter(all.iter().map(|it| it.0.state.lock()));
+        let is_unused = states.iter().all(|it| it.switcher.connections().len() == 0);
+        for mut state in states.into_iter().filter(|_| is_unused) {
+            state.switcher.hang_up();
+            (state.sessions, state.feed) = (None, None);
+        }
         is_unused
+    }
+
+    /// Whether an encoder is waiting for them to be opened.
+    pub(super) fn is_awaited(&self) -> bool {
+        let state = self.0.state.lock();
+        state.sessions.is_none() && state.switcher.connections().len() > 0
     }
 
     /// Returns when the first came of the encoders that have been waiting for this.

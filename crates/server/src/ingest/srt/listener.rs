@@ -165,7 +165,7 @@ impl Listener {
     /// For one stream. `secret` must be random. All that it sends counts against `egress`.
     pub fn new(passphrase: String, used: UsedHandshakes, secret: [u8; 32], egress: Egress) -> Self {
         Self::among(
-            (EncoderDirectory::of_one(&passphrase, Encoders::default()), ""),
+            (EncoderDirectory::of_one(&passphrase, Encoders::default(), Default::default()), ""),
             used,
             secret,
             egress,

@@ -1,0 +1,62 @@
+//! When the inputs end under `--end-after`: all together, and never while an encoder is connected.
+//! So no listener is left taking an encoder that nothing reads. See journal 7300.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::encoders::Encoders;
+
+/// Which of one broadcast's inputs may still bring video. Clones share it.
+#[derive(Clone, Default)]
+pub struct Attendance(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    present: BTreeSet<usize>,
+    encoders: Vec<Encoders>,
+    is_over: bool,
+}
+
+impl Attendance {
+    /// The broadcast lasts while any of these is connected, even in reserve.
+    pub fn include(&self, encoders: Encoders) {
+        self.0.lock().encoders.push(encoders);
+    }
+
+    /// This `input` has a source. Returns `false` if that is too late.
+    pub fn enter(&self, input: usize) -> bool {
+        let mut state = self.0.lock();
+        state.present.insert(input);
+        !state.is_over
+    }
+
+    /// This `input` has ended, or has waited for as long as it was to.
+    pub fn leave(&self, input: usize) {
+        self.0.lock().present.remove(&input);
+    }
+
+    /// Ends the inputs if all have left. Encoders that come after that wait for the next broadcast.
+    pub fn try_to_end(&self) -> bool {
+        let state = &mut *self.0.lock();
+        state.is_over = state.is_over
+            || (state.present.is_empty() && Encoders::close_all_if_unused(&state.encoders));
+        state.is_over
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_input_may_come_back_for_as_long_as_another_goes_on() {
+        let attendance = Attendance::default();
+        assert!(attendance.enter(0) && attendance.enter(1));
+        attendance.leave(0);
+        assert!(!attendance.try_to_end() && attendance.enter(0));
+        (0..2).for_each(|input| attendance.leave(input));
+        assert!(attendance.try_to_end() && !attendance.enter(0));
+    }
+}
