@@ -117,7 +117,12 @@ impl Feed {
             }
             self.latest = Some((last, piece.came));
         }
-        let is_old = |it: &Read| came - it.came > KEPT || self.len - it.offset > MAX_BYTES;
+        // The oldest pictures that are kept are of no use without their keyframe.
+        let keyframe = self.starts.iter().rfind(|it| came - it.came > KEPT).or(self.starts.front());
+        let needed_from = keyframe.map_or(u64::MAX, |it| it.entry.offset);
+        let is_old = |it: &Read| {
+            (came - it.came > KEPT && it.offset <= needed_from) || self.len - it.offset > MAX_BYTES
+        };
         // The entry of a keyframe that follows a long pause is in the last read before that.
         self.reads.drain(..self.reads.partition_point(is_old).saturating_sub(1));
         let oldest = self.oldest();
@@ -192,5 +197,17 @@ mod tests {
             let start = feed.start_for(resumed).expect("it has a start");
             assert!(start.entry.offset <= resumed && feed.read_at(start.entry.offset).is_some());
         }
+    }
+
+    #[test]
+    fn each_picture_of_the_last_half_minute_is_kept_with_its_keyframe_and_no_earlier_group_is() {
+        let mut feed = Feed::default();
+        // Keyframes are 10 s apart.
+        let pictures = (0..900).filter(|it| it % 20 != 0 || it % 100 == 0);
+        let offsets = Vec::from_iter(pictures.map(|it| (it, send(&mut feed, it..it + 1))));
+        let offset_of = |picture| offsets.iter().find(|it| it.0 == picture).unwrap().1;
+        let start = feed.start_for(offset_of(599)).unwrap().entry.offset;
+        assert!(start <= offset_of(500) && feed.read_at(start).is_some());
+        assert!(feed.oldest() > offset_of(490));
     }
 }

@@ -141,7 +141,8 @@ impl Uplink {
         connection.client.offer(&self.origin.key, &offer);
         let received = connection.await_answer()?;
         let remembered = delivery.session.take().filter(|_| received > 0).map(|(_, entry)| entry);
-        if remembered.is_none() && feed.lock().oldest() > delivery.confirmed {
+        let begins_at = start.as_ref().map_or_else(|| feed.lock().oldest(), |it| it.entry.offset);
+        if remembered.is_none() && begins_at > delivery.confirmed {
             self.warn_of_loss();
         }
         let Some(entry) = remembered.or(start.map(|it| it.entry)) else {
