@@ -1,4 +1,4 @@
-//! Sets the packager's sound by the log, so that two origins make the same chunks of one feed.
+//! Sets the packager's sound and its count of wraps by the log, so that two origins make the same chunks of one feed.
 //!
 //! Where a frame of sound goes depends on all the frames before it, so on when the origin began to
 //! read. The log's chunks show where the origin that signed them had it. See journal 4650.
@@ -7,11 +7,17 @@ use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::Part;
+use crate::frame::millis;
 use crate::mp4::{self, boxes};
+use crate::{MediaTime, Part};
 
 /// The log and the feed may be this many chunks apart, counting those of every rendition.
 const KEPT_CHUNKS: usize = 512;
+
+/// Enough to have a chunk of each rendition.
+const KEPT_TIMES: usize = 16;
+/// The log is taken to be of our feed if it is this near to us, but for whole wraps.
+const SAME_FEED_TICKS: i64 = millis(600_000);
 
 /// Where one chunk's sound begins.
 struct Mark {
@@ -23,18 +29,27 @@ struct Mark {
 
 /// What the latest chunks of the log say. Clones share it.
 #[derive(Clone, Default)]
-pub struct LoggedSound(Arc<Mutex<VecDeque<Mark>>>);
+pub struct LoggedSound(Arc<Mutex<Logged>>);
+
+#[derive(Default)]
+struct Logged {
+    marks: VecDeque<Mark>,
+    /// When the pictures of each begin, in ticks.
+    times: VecDeque<i64>,
+}
 
 impl LoggedSound {
     /// Takes the bytes of the log's next generation.
     pub fn note(&self, generation: &[u8]) {
-        let mut marks = self.marks();
-        for mark in boxes::all(generation, b"moof").filter_map(Mark::of) {
-            keep(&mut marks, mark);
+        let Logged { marks, times } = &mut *self.lock();
+        for moof in boxes::all(generation, b"moof") {
+            Mark::of(moof).into_iter().for_each(|it| keep(marks, it));
+            times.extend(picture_start(moof));
+            times.drain(..times.len().saturating_sub(KEPT_TIMES));
         }
     }
 
-    fn marks(&self) -> MutexGuard<'_, VecDeque<Mark>> {
+    fn lock(&self) -> MutexGuard<'_, Logged> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -75,9 +90,21 @@ impl SoundGuide {
         shifts
     }
 
+    /// A time of MPEG-TS as the log would have it, if that has counted its wraps otherwise than in these `ticks`.
+    pub fn recount(&self, ticks: i64) -> Option<i64> {
+        let times = &self.logged.lock().times;
+        let as_logged = |&logged: &i64| {
+            let step = MediaTime::from_ticks(ticks).ticks_after(MediaTime::from_ticks(logged));
+            Some(logged + step).filter(|&it| it >= 0 && step.abs() < SAME_FEED_TICKS)
+        };
+        // Renditions from several inputs may disagree, and must not take turns to follow each other.
+        let is_agreed = times.iter().any(|it| as_logged(it) == Some(ticks));
+        times.iter().rev().find_map(as_logged).filter(|_| !is_agreed)
+    }
+
     /// By the latest of our chunks that is in the log.
     fn compare(&mut self) -> Option<Vec<Shift>> {
-        let logged = self.logged.marks();
+        let logged = &self.logged.lock().marks;
         let twin = |own: &Mark| logged.iter().rfind(|it| it.digest == own.digest);
         let (nth, twin) =
             self.own.iter().enumerate().rev().find_map(|(nth, it)| Some((nth, twin(it)?)))?;
@@ -112,6 +139,14 @@ impl Mark {
         }
         (!starts.is_empty()).then(|| Self { digest: hasher.finish(), starts })
     }
+}
+
+/// When the pictures of a chunk that the packager has written begin.
+fn picture_start(moof: &[u8]) -> Option<i64> {
+    let traf = boxes::all(moof, b"traf").next().filter(|it| sound_start(it).is_none())?;
+    let ticks = u64::from_be_bytes(*boxes::find(traf, &[b"tfdt"])?.get(4..)?.first_chunk()?);
+    // The demuxer counts no more wraps than this.
+    (ticks < 1 << 43).then_some(ticks as i64)
 }
 
 /// The number of a track of sound, and the field that says when this fragment of it begins.

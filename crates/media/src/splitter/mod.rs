@@ -34,6 +34,9 @@ const MAX_HELD_BYTES: usize = 16 << 20;
 /// A minute before FLV's timestamps wrap.
 const NEAR_WRAP_TICKS: i64 = millis((1 << 32) - 60_000);
 
+/// Every track has wrapped by then.
+const PAST_WRAP_TICKS: i64 = millis(2_000);
+
 /// A time on a stream's own clock, which wraps as that of MPEG-TS does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MediaTime(i64);
@@ -112,6 +115,8 @@ pub struct Splitter {
     /// ffmpeg would put out none of that sound until it had made up the jump. See journal 951.
     has_sound_gone_back: bool,
     has_started: bool,
+    /// Its pieces are for ffmpeg, which cannot follow FLV's timestamps across their wrap.
+    avoids_wrap: bool,
     /// Only for a decoder.
     mending: Option<(JumpCloser, Stills)>,
 }
@@ -143,10 +148,16 @@ struct Unchecked {
 }
 
 impl Splitter {
+    /// One whose FLV never passes the wrap between two discontinuities. Other splitters give the encoder's
+    /// own times, which go on unbroken on the clock of a [`MediaTime`].
+    pub fn for_ffmpeg() -> Self {
+        Self { avoids_wrap: true, ..Self::default() }
+    }
+
     /// One that also closes jumps in the timestamps, and tells when the sound goes on alone.
     /// See journals 1032 and 1033.
     pub fn for_decoder() -> Self {
-        Self { mending: Some(Default::default()), ..Self::default() }
+        Self { mending: Some(Default::default()), ..Self::for_ffmpeg() }
     }
 
     /// Takes any number of bytes that `came` no earlier than that, and returns what is whole.
@@ -166,7 +177,7 @@ impl Splitter {
                 return self.push(came, &start);
             }
             State::Ts(ts) => ts.reader.push(came, bytes).map(|chunks| ts.accept(chunks))?,
-            State::Flv(flv) => flv.push(came, bytes),
+            State::Flv(flv) => flv.push(came, bytes, self.avoids_wrap),
             State::Mp4(mp4) => mp4.push(came, bytes)?,
         };
         Ok(pieces.into_iter().map(|piece| self.check(piece)).collect())
@@ -388,19 +399,21 @@ struct FlvSplitter {
     h264: Option<h264::Config>,
     shape: Option<PictureShape>,
     has_intra_refresh: bool,
-    /// It is added to the highest byte of each timestamp, so that none wraps between two keyframes.
+    /// It is added to the highest byte of each timestamp, so that none wraps between two keyframes. It is
+    /// 1 only around the wrap, so that later times do not depend on whether we saw that.
     turns: u8,
 }
 
 impl FlvSplitter {
-    fn push(&mut self, came: Instant, bytes: &[u8]) -> Vec<Unchecked> {
+    fn push(&mut self, came: Instant, bytes: &[u8], avoids_wrap: bool) -> Vec<Unchecked> {
         let mut pieces = Vec::new();
         self.framer.push(came, bytes, |tag| {
             let (mut start, mut times, mut sounds) = (None, Vec::new(), Vec::new());
             let (mut bytes, mut has_new_tracks) = (Vec::new(), false);
             let is_keyframe = matches!(tag.role(), flv::Role::Frame { keyframe: true, .. });
-            if tag.is_video() && is_keyframe && tag.later_by(self.turns).dts >= NEAR_WRAP_TICKS {
-                self.turns = self.turns.wrapping_add(1);
+            if avoids_wrap && tag.is_video() && is_keyframe && tag.dts >= PAST_WRAP_TICKS {
+                let turns = u8::from(tag.dts >= NEAR_WRAP_TICKS);
+                has_new_tracks = mem::replace(&mut self.turns, turns) != turns;
             }
             let (tag, mut items) = (tag.later_by(self.turns), Vec::new());
             if tag.is_video() && (is_keyframe || matches!(tag.role(), flv::Role::Config)) {
@@ -426,7 +439,8 @@ impl FlvSplitter {
                     if tag.is_video() {
                         // The wrap of its 32 bits looks like no step on the clock of MPEG-TS.
                         let last = self.last_picture.replace(tag.dts);
-                        has_new_tracks = last.is_none_or(|last| last - tag.dts > millis(1 << 31));
+                        has_new_tracks |=
+                            last.is_none_or(|it| avoids_wrap && it - tag.dts > millis(1 << 31));
                     } else {
                         if mem::take(&mut self.owes_audio_config) {
                             bytes.clone_from(&self.audio_config);

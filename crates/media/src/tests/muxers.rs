@@ -285,12 +285,56 @@ fn a_transcoder_of_flv_is_replaced_at_a_keyframe_and_never_meets_the_wrap() {
         ENCODER.video_tag(ms, n.is_multiple_of(4), 3, |_| picture(0, 0, true))
     };
     let input = [flv::HEADER, &Vec::from_iter((0..200).flat_map(frame))].concat();
-    let pieces = Splitter::default().push(at_ms(0), &input).unwrap();
+    let pieces = Splitter::for_ffmpeg().push(at_ms(0), &input).unwrap();
     let time = |it: &Piece| u32::from_be_bytes([7, 4, 5, 6].map(|at| it.bytes[at]));
     let runs = Vec::from_iter(pieces.chunk_by(|_, next| !next.is_discontinuity));
-    assert!(runs.len() == 2 && runs.iter().all(|run| run[0].start.is_some()));
+    assert!(runs.len() == 3 && runs.iter().all(|run| run[0].start.is_some()));
     assert!(runs.iter().all(|run| run.is_sorted_by_key(time)));
     assert!(pieces.iter().all(|it| it.frames[0].ticks() == 90 * i64::from(time(it))));
+}
+
+#[test]
+fn a_pictures_time_in_flv_does_not_depend_on_when_reading_began() {
+    for edge in [0, 1 << 24, 1 << 31] {
+        let frame = |n: u32| {
+            let ms = u32::wrapping_sub(edge, 70_080).wrapping_add(500 * n);
+            ENCODER.video_tag(ms, n.is_multiple_of(4), 3, |_| picture(0, 0, true))
+        };
+        let split = |mut splitter: Splitter, from| {
+            let input = [flv::HEADER, &Vec::from_iter((from..200).flat_map(frame))].concat();
+            splitter.push(at_ms(0), &input).unwrap()
+        };
+        for new in [Splitter::default, Splitter::for_ffmpeg, Splitter::for_decoder] {
+            let last = |from| split(new(), from).pop().map(|it| (it.decode_times, it.bytes));
+            assert!([100, 140, 160].into_iter().all(|from| last(from) == last(0)), "{edge}");
+        }
+        let all = split(Splitter::default(), 0);
+        let step = |it: &[Piece]| it[1].decode_times[0].ticks_after(it[0].decode_times[0]);
+        assert!(all.windows(2).all(|it| step(it) == 45_000 && !it[1].is_discontinuity), "{edge}");
+    }
+}
+
+#[test]
+fn a_reader_that_began_after_mpeg_ts_wrapped_counts_that_as_the_log_does() {
+    let frames = |from: u64| {
+        let mut stream = as_ts(&ENCODER.parts()).concat();
+        let shift = |it| ts::shift_timestamps(it, (1 << 33) - 90 * from as i64);
+        stream.as_chunks_mut().0.iter_mut().for_each(shift);
+        stream
+    };
+    let package = |stream: &[u8], log: &[Part]| {
+        let (mut reader, logged) = (InputReader::new(TsHandling::Package), LoggedSound::default());
+        log.iter().for_each(|it| logged.note(&it.bytes));
+        reader.follow_log(logged);
+        reader.push(at_ms(0), stream).unwrap()
+    };
+    let whole = frames(1_500);
+    let rest = &whole[whole.len() / PACKET_BYTES * 2 / 5 * PACKET_BYTES..];
+    let (early, late) = (package(&whole, &[]), package(rest, &[]));
+    let end = |parts: &[Part]| parts.last().unwrap().time;
+    assert_eq!(end(&early).ticks() - end(&late).ticks(), 1 << 33, "only one has seen the wrap");
+    assert_eq!(end(&package(rest, &early)), end(&early));
+    assert_eq!(end(&package(&whole, &late)), end(&late));
 }
 
 #[test]

@@ -121,6 +121,15 @@ impl Demuxer {
         self.is_lossy
     }
 
+    /// Before the keyframe with which these `packets` begin, lets `recount` say how often its time has wrapped.
+    pub fn count_wraps(&mut self, packets: &[u8], recount: impl FnOnce(i64) -> Option<i64>) {
+        let mut pictures =
+            packets.as_chunks().0.iter().map(Packet).filter(|it| it.starts_video_frame());
+        if let Some((dts, _)) = pictures.find_map(|it| it.dts_and_pts()) {
+            self.last_ticks = recount(self.nearest(dts)).or(self.last_ticks);
+        }
+    }
+
     /// Takes whole packets, of which the first that matter are the program tables.
     pub fn push(&mut self, came: Instant, packets: &[u8], out: &mut Vec<Elementary>) {
         for packet in packets.as_chunks().0.iter().map(Packet) {
@@ -251,12 +260,16 @@ impl Demuxer {
         Some(Times { dts, composition_offset })
     }
 
-    /// The time nearest to the last that a 33-bit field can mean, and that is not negative.
     fn unwrap(&mut self, field: &[u8]) -> i64 {
-        let (ticks, period) = (read_timestamp(field) as i64, TICKS_MASK as i64 + 1);
+        *self.last_ticks.insert(self.nearest(read_timestamp(field) as i64))
+    }
+
+    /// The time nearest to the last that 33 bits of `ticks` can mean, and that is not negative.
+    fn nearest(&self, ticks: i64) -> i64 {
+        let period = TICKS_MASK as i64 + 1;
         let wraps = (self.last_ticks.unwrap_or(ticks) - ticks + period / 2).div_euclid(period);
         // A thousand wraps are three years. Beyond them a jump is better than an overflow.
-        *self.last_ticks.insert(ticks + wraps.max(0) % 1_024 * period)
+        ticks + wraps.max(0) % 1_024 * period
     }
 }
 

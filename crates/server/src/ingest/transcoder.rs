@@ -77,7 +77,7 @@ pub fn start(
     thread::spawn(move || {
         // With no ladder, ffmpeg would copy what is meant for a decoder.
         let splitter =
-            if ladder.is_empty() { Splitter::default() } else { Splitter::for_decoder() };
+            if ladder.is_empty() { Splitter::for_ffmpeg() } else { Splitter::for_decoder() };
         let mut feeder = Feeder {
             ladder,
             operator,
