@@ -13,6 +13,8 @@ const REMEMBERED: usize = 256;
 /// A playlist that stays behind for this many target durations is no stale copy: its packager has
 /// started again, and is using the same names.
 const STALE_TARGETS: f64 = 2.0;
+/// Names tell nothing for this long after a playlist has given an entry another.
+const DISTRUST: TimeDelta = TimeDelta::secs(600);
 /// After falling behind, entries are still fetched if no more than this follows them.
 const MAX_BEHIND_S: f64 = 2.0;
 
@@ -20,11 +22,27 @@ const MAX_BEHIND_S: f64 = 2.0;
 pub struct Cursor {
     /// The folder of the playlist that the operator named.
     root: String,
-    /// The sequence numbers and names of entries that have been listed, oldest first.
-    seen: VecDeque<(u64, String)>,
+    /// Entries that have been listed, oldest first.
+    seen: VecDeque<Key>,
     /// When the playlist last had the newest of those.
     confirmed: Instant,
+    /// When it last had that under a new name, as behind a load balancer or with a session in its paths.
+    renamed: Instant,
     queries: Queries,
+}
+
+/// What tells an entry from others, whatever its query is.
+#[derive(Clone, PartialEq, Eq)]
+struct Key {
+    sequence: u64,
+    part: u32,
+    name: String,
+}
+
+impl Key {
+    fn has_place_of(&self, other: &Self) -> bool {
+        (self.sequence, self.part) == (other.sequence, other.part)
+    }
 }
 
 /// What a playlist has added.
@@ -34,6 +52,8 @@ pub struct News {
     pub entries: Vec<(String, Entry)>,
     /// The playlist did not follow on from the last.
     pub has_jumped: bool,
+    /// It followed on by its numbers, but not by its names. Only bytes can show that it is the same.
+    pub has_renamed: bool,
     /// It is an old copy, or empty, and so says nothing of the present.
     pub is_behind: bool,
     /// Some that are new are too old to be among the `entries`.
@@ -45,7 +65,7 @@ impl Cursor {
     pub fn new(input: &Url) -> Self {
         let root = root_of(input);
         let (seen, queries) = Default::default();
-        Self { root, seen, confirmed: Instant::LONG_AGO, queries }
+        Self { root, seen, confirmed: Instant::LONG_AGO, renamed: Instant::LONG_AGO, queries }
     }
 
     /// The same playlist has a new address, as [`Self::new`] takes it.
@@ -62,14 +82,19 @@ impl Cursor {
             return behind;
         }
         let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
-        let (first_new, has_jumped) = match keys.iter().rposition(|it| Some(it) == self.seen.back())
-        {
+        let newest = self.seen.back();
+        let place = newest.and_then(|last| keys.iter().rposition(|it| it.has_place_of(last)));
+        let has_renamed = place.is_some_and(|it| Some(&keys[it]) != newest);
+        let (first_new, has_jumped) = match place {
             Some(last) => (last + 1, false),
-            None if self.is_stale(&keys, playlist) && now - self.confirmed < patience => {
-                return behind;
-            }
+            None if self.is_stale(now, &keys) && now - self.confirmed < patience => return behind,
             None => (keys.len() - 1, !std::mem::take(&mut self.seen).is_empty()),
         };
+        if has_renamed {
+            self.renamed = now;
+            self.seen.pop_back();
+            self.seen.push_back(keys[first_new - 1].clone());
+        }
         self.confirmed = now;
         let new = &keys[first_new..];
         self.seen.extend(if self.seen.is_empty() { &keys } else { new }.iter().cloned());
@@ -83,23 +108,32 @@ impl Cursor {
             }
             behind_s += entry.duration.as_secs_f64();
         }
-        News { has_skipped: entries.len() < new.len(), entries, has_jumped, is_behind: false }
+        News {
+            has_skipped: entries.len() < new.len(),
+            entries,
+            has_jumped,
+            has_renamed,
+            is_behind: false,
+        }
     }
 
-    /// Whether a `playlist` with these `keys` is an old copy of one that has been seen. It may end with
+    /// Whether a playlist with these `keys` is an old copy of one that has been seen. It may end with
     /// a part that was never seen, since parts are listed only for a few seconds.
-    fn is_stale(&self, keys: &[(u64, String)], playlist: &Playlist) -> bool {
-        let is_old_part =
-            |it: &Entry| it.part > 0 && self.seen.back().is_some_and(|last| it.sequence < last.0);
-        let telling = if playlist.entries.last().is_some_and(is_old_part) { keys.len() } else { 1 };
-        keys.iter().rev().take(telling).any(|it| self.seen.contains(it))
+    fn is_stale(&self, now: Instant, keys: &[Key]) -> bool {
+        let is_old_part = |it: &Key| {
+            it.part > 0 && self.seen.back().is_some_and(|last| it.sequence < last.sequence)
+        };
+        let telling = if keys.last().is_some_and(is_old_part) { keys.len() } else { 1 };
+        let trusts_names = self.renamed < now - DISTRUST;
+        let is_same = |a: &Key, b: &Key| a.has_place_of(b) && (a.name == b.name || !trusts_names);
+        keys.iter().rev().take(telling).any(|it| self.seen.iter().any(|seen| is_same(it, seen)))
     }
 
-    /// Sequence numbers and names that tell `entries` apart, whatever their queries are.
-    fn keys(&self, entries: &[Entry]) -> Vec<(u64, String)> {
+    fn keys(&self, entries: &[Entry]) -> Vec<Key> {
         let names = self.names(entries, &vec![true; entries.len()]);
         let names = names.into_iter().map(|it| it.replacen('?', "", 1));
-        entries.iter().map(|it| it.sequence).zip(names).collect()
+        let key = |(it, name): (&Entry, _)| Key { sequence: it.sequence, part: it.part, name };
+        entries.iter().zip(names).map(key).collect()
     }
 
     /// A name is the whole address but for the root and the query, which is where tokens go.

@@ -60,6 +60,8 @@ struct Site {
     /// With the second that the copy is of.
     stale: Vec<(Range<u64>, u64)>,
     origin_down: Vec<Range<u64>>,
+    /// Its playlist is redirected to each of these in turn. `N` stands for a new session.
+    balances_among: &'static [&'static str],
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -151,6 +153,9 @@ impl Site {
             };
             match self.playlist(ms) {
                 Some(text) => {
+                    let mut places = self.balances_among.iter().cycle();
+                    let place = places.nth(ms as usize / 250).unwrap_or(&"live.m3u8");
+                    let url = url.join(&place.replace('N', &ms.to_string())).unwrap();
                     let playlist = Playlist::parse(&text, &url, &Variables::new()).unwrap();
                     let news = cursor.advance(now, &playlist);
                     wants.list(now, &playlist, &news);
@@ -214,6 +219,24 @@ fn each_segment_is_fetched_and_saved_once_and_a_short_outage_costs_one_more_down
     assert_eq!(site.follow(60).1, 30);
     let (saved, downloads) = Site { refuses_all: vec![40..45], ..site }.follow(60);
     assert_eq!((saved.iter().filter(|it| !it.1.is_empty()).count(), downloads), (30, 31));
+}
+
+#[test]
+fn so_it_is_if_each_reload_has_other_addresses_and_a_restart_among_those_loses_nothing() {
+    for balances_among in [&["//a.example/", "//b.example/", "//c.example/"][..], &["/N/"]] {
+        for (has_parts, stale) in [(false, vec![]), (true, vec![]), (false, vec![(30..31, 27)])] {
+            let packagers = vec![packager(0, film('m', 0..50))];
+            let site = Site { balances_among, has_parts, stale, ..Site::of(packagers) };
+            let (saved, downloads) = site.follow(100);
+            let bytes: usize = saved.iter().map(|it| it.1.len()).sum();
+            assert!(bytes <= 52 * bytes_of(('m', 0), 0).len(), "{site:?}");
+            assert!(downloads <= if has_parts { 105 } else { 54 }, "{downloads} for {site:?}");
+            assert_eq!(site.export(100), whole(film('m', 0..50)));
+        }
+        let packagers = vec![packager(0, film('m', 0..10)), packager(20, film('n', 0..10))];
+        let clips = Site { balances_among, ..Site::of(packagers) }.export(40).clips;
+        assert_eq!(clips, [film('m', 0..10), film('n', 0..10)].concat());
+    }
 }
 
 #[test]

@@ -24,6 +24,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// again in a longer pause.
 const PAUSE_TARGETS: f64 = 1.5;
 
+/// A playlist whose names keep changing is checked by its bytes this often, which costs one download.
+const RENAMING_CHECK_INTERVAL: TimeDelta = TimeDelta::secs(60);
+/// So many breaks in a row may await the download that shows them to be harmless.
+const MAX_ANCHORS: usize = 8;
+
 pub struct Wants {
     /// What the wall clock read, and when. It is read once, so that setting it cannot disorder a track.
     epoch: (Duration, Instant),
@@ -35,11 +40,20 @@ pub struct Wants {
     looked: Instant,
     grew: Instant,
     is_broken: bool,
+    /// When new names last counted as a break.
+    renamed: Instant,
     slots: BTreeMap<u64, Slot>,
     /// Each recent segment's saved parts.
     parts: JoinedParts,
-    /// The numbers of the segments that were saved before the break, and the digest of the last.
-    saved_before: (BTreeSet<u64>, u64),
+    /// One for each break that has yet to be shown harmless, oldest first.
+    anchors: Vec<Anchor>,
+}
+
+/// The last segment that was saved before a break. If it comes again, so would the others.
+struct Anchor {
+    sequence: u64,
+    digest: u64,
+    saved: BTreeSet<u64>,
 }
 
 struct Slot {
@@ -78,7 +92,7 @@ pub struct Saving<'a> {
 
 impl Wants {
     pub fn new(wall: Duration, now: Instant) -> Self {
-        let (slots, parts, saved_before) = Default::default();
+        let (slots, parts, anchors) = Default::default();
         Self {
             epoch: (wall, now),
             listing: 0,
@@ -86,9 +100,10 @@ impl Wants {
             looked: now,
             grew: Instant::LONG_AGO,
             is_broken: true,
+            renamed: Instant::LONG_AGO,
             slots,
             parts,
-            saved_before,
+            anchors,
         }
     }
 
@@ -105,6 +120,9 @@ impl Wants {
         if news.is_behind {
             return;
         }
+        if news.has_renamed && self.renamed < now - RENAMING_CHECK_INTERVAL {
+            (self.is_broken, self.renamed) = (true, now);
+        }
         let has_paused = self.looked - self.grew > delta(playlist.target).scaled(PAUSE_TARGETS);
         let begins =
             (self.is_broken && (has_grown || idle_s > target_s)) || (has_paused && has_grown);
@@ -115,11 +133,15 @@ impl Wants {
         if begins || has_grown {
             self.grew = now;
         }
+        // The host or the session in an older address may have gone.
+        for entry in playlist.segments.iter().filter(|_| news.has_renamed && !self.is_broken) {
+            self.slots.entry(entry.sequence).and_modify(|it| it.entry = entry.clone());
+        }
         let open = playlist.entries.iter().filter(|it| it.sequence == playlist.next.0);
         let mut age: Duration = open.map(|it| it.duration).sum();
         let known = self.slots.keys().last().copied();
         for entry in playlist.segments.iter().rev().take_while(|it| Some(it.sequence) > known) {
-            let is_anchor = self.saved_before.0.last() == Some(&entry.sequence);
+            let is_anchor = self.anchors.iter().any(|it| it.sequence == entry.sequence);
             let is_news = news.entries.iter().any(|it| it.1.sequence == entry.sequence);
             let due = Turn::Due(if is_anchor { Instant::LONG_AGO } else { now });
             let turn = if is_news { Turn::Held } else { due };
@@ -207,13 +229,13 @@ impl Wants {
         }
         let label = Label { digest, ..slot.label };
         // One that has just been added is being played again, if it has been saved before.
-        let (numbers, last_digest) = &self.saved_before;
-        let is_anchor =
-            numbers.last() == Some(&entry.sequence) && *last_digest == digest && !label.is_live;
-        if is_anchor {
-            for at in mem::take(&mut self.saved_before.0) {
-                self.slots.entry(at).and_modify(|it| it.turn = Turn::Saved);
-            }
+        let is_met = |it: &mut Anchor| {
+            it.sequence == entry.sequence && it.digest == digest && !label.is_live
+        };
+        let met = Vec::from_iter(self.anchors.extract_if(.., is_met));
+        let is_anchor = !met.is_empty();
+        for at in met.into_iter().flat_map(|it| it.saved) {
+            self.slots.entry(at).and_modify(|it| it.turn = Turn::Saved);
         }
         let is_joined = self.parts.make_up(entry.sequence, digest);
         is_new.then_some(Saving { label, object: object.filter(|_| !is_anchor && !is_joined) })
@@ -222,9 +244,13 @@ impl Wants {
     fn begin_listing(&mut self) {
         let slots = mem::take(&mut self.slots);
         let saved = slots.iter().filter(|(_, it)| it.turn == Turn::Saved && it.label.digest != 0);
-        if let Some((&last, slot)) = saved.clone().next_back() {
-            let numbers = slots.range(..=last).filter(|(_, it)| it.turn == Turn::Saved);
-            self.saved_before = (numbers.map(|(&at, _)| at).collect(), slot.label.digest);
+        if let Some((&sequence, slot)) = saved.clone().next_back() {
+            // A listing that ended before an anchor's turn came has shown nothing against it.
+            self.anchors.retain(|it| slots.get(&it.sequence).is_some_and(|it| !it.is_tried));
+            self.anchors.drain(..self.anchors.len().saturating_sub(MAX_ANCHORS - 1));
+            let numbers = slots.range(..=sequence).filter(|(_, it)| it.turn == Turn::Saved);
+            let saved = numbers.map(|(&at, _)| at).collect();
+            self.anchors.push(Anchor { sequence, digest: slot.label.digest, saved });
         }
         self.listing = (self.date().as_micros() as u64).max(self.listing + 1);
         self.parts = JoinedParts::default();
