@@ -17,6 +17,7 @@ mod ladder_sequel;
 mod late_sound;
 mod likeness;
 mod log_lag;
+mod named_pipe;
 mod operator;
 mod parameter_sets;
 mod relief;
@@ -632,6 +633,11 @@ impl Ingest {
         part.came = date;
         for input in [input, SUBTITLES] {
             self.schedule.on_air(input, part.came).map_err(IngestError::Schedule)?;
+        }
+        if let Some(start) = self.subtitles.take_moved_start().filter(|_| self.file_len.is_none())
+            && let Err(error) = self.schedule.move_to(start)
+        {
+            tracing::warn!("The subtitles' place could not be saved: {error}");
         }
         // Files keep to one schedule.
         if self.renditions != Renditions::Inputs || self.file_len.is_some() {

@@ -137,7 +137,7 @@ impl IngestSender {
             );
         }
         let (mut patience, mut is_first) = (self.first_patience.unwrap_or(Duration::MAX), true);
-        while let Some(Session { stream, route, joint, call_reserve, feed }) =
+        while let Some(Session { stream, route, joint, call_reserve, feed, is_backup }) =
             admitted.next(self.index, patience, &self.attendance)
         {
             self.operator.notify(format!("An encoder connected {route}."));
@@ -148,6 +148,10 @@ impl IngestSender {
                      {:.0} s, which is still recorded. If it has less, say so with --max-feed-lag.",
                     self.max_feed_lag.as_secs_f64()
                 ));
+            }
+            // The cues of several inputs go by the first.
+            if self.index == 0 {
+                self.subtitles.change_encoder(is_backup, joint.and_then(|it| it.delay));
             }
             self.tap.iter_mut().for_each(|it| it.feed = feed);
             let stream = self.saved(stream, TsHandling::Package, false);
@@ -408,7 +412,9 @@ impl IngestSender {
                 } else {
                     // What was held in reserve, or is sent again, is older than its arrival.
                     let date = self.joint.map_or(part.came, |_| self.dates.by_own_clock(part.came));
-                    let run_began = *first_came.get_or_insert(date);
+                    // What was skipped before this part counts in its `start`.
+                    let skipped = TimeDelta::micros(part.start.as_micros() as i64);
+                    let run_began = *first_came.get_or_insert(date - skipped);
                     self.subtitles.add_to(&mut part, run_began);
                     if part.keyframe {
                         let mark = self.marks.as_ref().and_then(|it| it());

@@ -30,6 +30,15 @@ pub(super) struct Session {
     pub call_reserve: Option<CallReserve>,
     /// See [`FeedStart::name`].
     pub feed: Option<u32>,
+    pub is_backup: bool,
+}
+
+impl Session {
+    /// One of which nothing is known but its `route`.
+    pub fn new(stream: impl Source, route: String) -> Self {
+        let (joint, call_reserve, feed, is_backup) = Default::default();
+        Self { stream: Box::new(stream), route, joint, call_reserve, feed, is_backup }
+    }
 }
 
 /// What `swarmcast send` has said of its feed.
@@ -47,7 +56,14 @@ impl FeedStart {
     /// It is dated by its sender's word, so none of it waits to show its age.
     pub(super) fn joint(self) -> Option<Joint> {
         let (first, aired_until) = (self.first?, Instant::LONG_AGO);
-        Some(Joint { first, aired_until, is_measured: true, is_return: false, is_level: true })
+        Some(Joint {
+            first,
+            aired_until,
+            delay: None,
+            is_measured: true,
+            is_return: false,
+            is_level: true,
+        })
     }
 }
 
@@ -62,6 +78,8 @@ pub(super) struct Joint {
     pub first: (MediaTime, Instant),
     /// The date of the last picture of the one before.
     pub aired_until: Instant,
+    /// How much later than that one it shows the same picture, if that has been measured.
+    pub delay: Option<TimeDelta>,
     /// Its first keyframe is known to come after that picture. If not, it may have any more delay.
     pub is_measured: bool,
     /// It is taken for the one before, which has connected again.
@@ -109,18 +127,9 @@ impl Default for LagLimits {
 
 impl SessionQueue {
     /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
-    pub fn admit(
-        &self,
-        stream: impl Source,
-        route: String,
-        joint: Option<Joint>,
-        call_reserve: Option<CallReserve>,
-        feed: Option<u32>,
-    ) -> bool {
+    pub fn admit(&self, session: Session) -> bool {
         self.is_away.store(false, Ordering::SeqCst);
-        self.sender
-            .send(Session { stream: Box::new(stream), route, joint, call_reserve, feed })
-            .is_ok()
+        self.sender.send(session).is_ok()
     }
 }
 

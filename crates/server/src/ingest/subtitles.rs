@@ -3,7 +3,7 @@
 //! A pipe's cue goes with the video that arrived at the same moment. A file's go by the video's own clock.
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, BufReader};
 use std::path::Path;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use swarmcast_media::{MediaTime, Part, SubtitlePlace, TimedEvent};
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
+use super::named_pipe::NamedPipe;
 use super::operator::Operator;
 use super::webvtt;
 use crate::clock;
@@ -39,6 +40,37 @@ struct State {
     has_partner: bool,
     /// What the latest of ours have said, each with its date.
     places: VecDeque<(Instant, SubtitlePlace)>,
+    delays: Delays,
+    /// They have moved `began`, which has yet to be saved.
+    is_moved: bool,
+}
+
+/// How much later than the first encoder others show the same picture.
+#[derive(Default)]
+struct Delays {
+    on_air: TimeDelta,
+    /// That is a guess, so what is measured against it is one too.
+    is_guessed: bool,
+    /// The last that was known of a main encoder, and of a backup.
+    by_role: [Option<TimeDelta>; 2],
+}
+
+impl Delays {
+    fn of_first(is_backup: bool) -> Self {
+        let mut delays = Self::default();
+        delays.by_role[usize::from(is_backup)] = Some(TimeDelta::ZERO);
+        delays
+    }
+
+    /// Returns how much later the next one is.
+    fn change(&mut self, is_backup: bool, measured: Option<TimeDelta>) -> TimeDelta {
+        let of_role = &mut self.by_role[usize::from(is_backup)];
+        let measured = measured.map(|it| self.on_air + it);
+        *of_role = measured.filter(|_| !self.is_guessed).or(*of_role);
+        self.is_guessed = of_role.is_none();
+        let next = of_role.or(measured).unwrap_or(self.on_air);
+        next - std::mem::replace(&mut self.on_air, next)
+    }
 }
 
 struct Track {
@@ -79,9 +111,9 @@ impl Subtitles {
         }
         let tracks = &mut self.0.lock().tracks;
         if is_live {
-            let (subtitles, index, path) = (self.clone(), tracks.len(), path.to_owned());
+            let (subtitles, index, pipe) = (self.clone(), tracks.len(), NamedPipe::at(path));
             let operator = operator.clone();
-            thread::spawn(move || subtitles.follow(index, &path, &operator));
+            thread::spawn(move || subtitles.follow(index, pipe, &operator));
         }
         tracks.push(Track {
             language: language.into(),
@@ -94,8 +126,8 @@ impl Subtitles {
 
     /// For a new broadcast, whose files count from its own first picture.
     pub fn begin_again(&self) {
-        let State { tracks, began, places, .. } = &mut *self.0.lock();
-        (*began, *places) = Default::default();
+        let State { tracks, began, places, delays, .. } = &mut *self.0.lock();
+        (*began, *places, *delays) = Default::default();
         tracks.iter_mut().filter(|it| !it.is_live).for_each(|it| it.cues = it.whole.clone().into());
     }
 
@@ -139,15 +171,20 @@ impl Subtitles {
         self.0.lock().tracks.is_empty()
     }
 
-    /// Reads one writer after another.
-    fn follow(&self, index: usize, path: &Path, operator: &Operator) {
-        let mut count = 0_u32;
-        while let Ok(pipe) = File::open(path) {
-            let warn = |error| {
-                let text = format!("A cue from {} was left out: {error}.", path.display());
-                operator.warn("bad_subtitles", text);
-            };
-            for cue in webvtt::read(BufReader::new(pipe)).filter_map(|it| it.map_err(warn).ok()) {
+    /// Reads one writer after another, of whichever pipe is at the path.
+    fn follow(&self, index: usize, mut pipe: NamedPipe, operator: &Operator) {
+        let (mut count, path) = (0_u32, pipe.path().display().to_string());
+        let warn = |text| operator.warn("bad_subtitles", text);
+        loop {
+            if let Err(error) = pipe.reopen() {
+                warn(format!(
+                    "No cues can be read from {path}: {error}; make it again with mkfifo."
+                ));
+                continue;
+            }
+            let leave_out = |error| warn(format!("A cue from {path} was left out: {error}."));
+            let cues = webvtt::read(BufReader::new(&mut pipe));
+            for cue in cues.filter_map(|it| it.map_err(leave_out).ok()) {
                 let (start, cues) =
                     (clock::now() - Instant::ZERO, &mut self.0.lock().tracks[index].cues);
                 count = count.wrapping_add(1);
@@ -155,15 +192,31 @@ impl Subtitles {
                 let end = start + (cue.end - cue.start);
                 cues.push_back(Cue::new(count, webvtt::Cue { start, end, ..cue }));
             }
-            // A device may be at its end at once, every time.
-            thread::sleep(std::time::Duration::from_millis(100));
         }
     }
 
+    /// Another encoder goes on air, whose `delay` beyond the last one's may have been measured. If not, it
+    /// is taken to be as late as the last of its role was.
+    pub fn change_encoder(&self, is_backup: bool, delay: Option<TimeDelta>) {
+        let State { began, delays, is_moved, .. } = &mut *self.0.lock();
+        let Some(began) = began.as_mut().filter(|_| delays.by_role != [None; 2]) else {
+            *delays = Delays::of_first(is_backup);
+            return;
+        };
+        let later_by = delays.change(is_backup, delay);
+        (*began, *is_moved) = (*began + later_by, *is_moved || later_by != TimeDelta::ZERO);
+    }
+
+    /// Where the files now count from, if [a change of encoder](Self::change_encoder) has moved that.
+    pub fn take_moved_start(&self) -> Option<Instant> {
+        let mut state = self.0.lock();
+        state.began.filter(|_| std::mem::take(&mut state.is_moved))
+    }
+
     /// Adds the cues that begin in `part`. At a keyframe it repeats those that are showing, for newcomers.
-    /// `run_began` is when the first video came from the same encoder or ffmpeg.
+    /// `run_began` is the date from which the `start` of each part of the same encoder or ffmpeg counts.
     pub fn add_to(&self, part: &mut Part, run_began: Instant) {
-        let State { tracks, began, has_partner, places } = &mut *self.0.lock();
+        let State { tracks, began, has_partner, places, .. } = &mut *self.0.lock();
         let began = *began.get_or_insert(run_began);
         let position = run_began - began + TimeDelta::micros(part.start.as_micros() as i64);
         let length = TimeDelta::micros(part.duration.as_micros() as i64);
@@ -294,5 +347,44 @@ mod tests {
             part.bytes.windows(4).any(|it| it == b"Goal")
         };
         assert_eq!([10, 12, 14, 16].map(has_cue), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_files_cues_follow_each_encoders_delay_and_no_error_outlasts_the_main_ones_return() {
+        let starts_s = |changes: &[(bool, Option<i64>)]| {
+            let subtitles = Subtitles::default();
+            subtitles.change_encoder(false, None);
+            subtitles.count_from(Instant::ZERO);
+            Vec::from_iter(changes.iter().map(|&(is_backup, delay_s)| {
+                subtitles.change_encoder(is_backup, delay_s.map(TimeDelta::secs));
+                (subtitles.0.lock().began.unwrap() - Instant::ZERO).as_millis() / 1_000
+            }))
+        };
+        assert_eq!(starts_s(&[(true, Some(4)), (false, Some(-4)), (true, None)]), [4, 0, 4]);
+        assert_eq!(starts_s(&[(true, Some(4)), (false, None)]), [4, 0]);
+        assert_eq!(starts_s(&[(true, None), (false, Some(-4))]), [0, 0]);
+        assert_eq!(starts_s(&[(false, Some(3)), (false, Some(0))]), [3, 3]);
+    }
+
+    #[test]
+    fn cues_are_read_from_a_pipe_that_is_made_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, subtitles) = (folder.path().join("cues"), Subtitles::default());
+        let began = std::time::Instant::now();
+        for nth in 0..3 {
+            let _ = fs::remove_file(&path);
+            assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+            if nth == 0 {
+                subtitles.add("en", &path, &Operator::default()).unwrap();
+            }
+            let path = path.clone();
+            thread::spawn(move || fs::write(path, "00:00.000 --> 00:03.000\nGoal\n\n"));
+            while subtitles.0.lock().tracks[0].cues.len() <= nth {
+                assert!(began.elapsed().as_secs() < 60, "pipe {nth} is not read");
+                thread::sleep(std::time::Duration::from_millis(10));
+            }
+            // The reader is then waiting for the next writer of the old pipe.
+            thread::sleep(std::time::Duration::from_millis(200));
+        }
     }
 }

@@ -21,7 +21,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::dating::time_between;
 use super::operator::Operator;
-use super::sessions::GONE_NOTICE;
+use super::sessions::{GONE_NOTICE, Session};
 use super::source::TimestampedBytes;
 use super::{IngestError, IngestTimestamper, QUEUE, SessionQueue};
 use crate::clock;
@@ -281,13 +281,8 @@ impl<'a> UdpInput<'a> {
         }
         if self.holder.is_none() {
             let (session, stream) = mpsc::sync_channel(QUEUE);
-            if !self.sessions.admit(
-                stream.into_iter().map(Ok),
-                format!("over UDP from {from}"),
-                None,
-                None,
-                None,
-            ) {
+            let route = format!("over UDP from {from}");
+            if !self.sessions.admit(Session::new(stream.into_iter().map(Ok), route)) {
                 reads.into_iter().for_each(|read| self.waiting.push((from, read)));
                 return false;
             }

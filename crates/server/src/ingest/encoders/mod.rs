@@ -26,7 +26,7 @@ pub use self::directory::EncoderDirectory;
 use self::switcher::{Saver, Switcher, Turn};
 use super::SessionQueue;
 use super::operator::Operator;
-use super::sessions::{FeedStart, Joint};
+use super::sessions::{FeedStart, Joint, Session};
 use super::source::{Source, TimestampedBytes};
 use crate::clock;
 
@@ -256,9 +256,11 @@ impl Connection {
             encoders.0.state.lock().switcher.give_up_on(number, lag);
             encoders.count() > 1
         });
-        sessions
-            .admit(stream, format!("{}{role}", self.route), joint, Some(call_reserve), feed)
-            .then_some(reads)
+        let (session, is_backup) =
+            (Session::new(stream, format!("{}{role}", self.route)), self.claim.is_backup);
+        let session =
+            Session { joint, call_reserve: Some(call_reserve), feed, is_backup, ..session };
+        sessions.admit(session).then_some(reads)
     }
 }
 

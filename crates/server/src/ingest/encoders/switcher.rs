@@ -309,6 +309,7 @@ impl Switcher {
         let joint = Joint {
             first: (start.keyframe.time, next.reserve.timeline.date(start.keyframe.position)),
             aired_until: aired.unwrap_or(Instant::LONG_AGO),
+            delay: measured.map(|it| it.likeliest - level),
             is_return: next.is_return_of(last),
             is_measured: measured.is_some() || aired.is_none(),
             is_level: next.reserve.timeline.is_level(now),
