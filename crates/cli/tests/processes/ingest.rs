@@ -295,3 +295,33 @@ fn a_killed_origin_leaves_its_srt_port_free_and_keeps_its_passphrase() {
     let footage = Footage::shoot(&rig, 1);
     go_live(&origin, || footage.publisher(&url.replace("KEY", &key)));
 }
+
+#[test]
+fn an_encoder_that_returns_after_the_end_begins_another_broadcast_even_after_a_restart() {
+    let shooting = Rig::new();
+    let takes = [1, 2, 3].map(|take| Footage::shoot(&shooting, take));
+    for (scheme, format) in [("rtmp", "flv"), ("udp", "mpegts")] {
+        let rig = Rig::new();
+        let flags = format!("--input {scheme}://127.0.0.1:0 --rewind 1h --end-after 0");
+        let play = |(origin, url): &(Process, String), take: &Footage| {
+            let ends = || origin.said().matches("now plays the replay").count();
+            let url =
+                if scheme == "rtmp" { url.replace("KEY", &stored_key(&rig)) } else { url.clone() };
+            let (before, tape) = (ends(), take.path.display());
+            Process::spawn(&mut ffmpeg(&format!("-re -i {tape} -c copy -f {format} {url}")))
+                .succeeds();
+            wait_until("that broadcast has ended", || ends() > before);
+        };
+        let mut first = listening(&rig, &flags);
+        takes[..2].iter().for_each(|take| play(&first, take));
+        first.0.signal(rustix::process::Signal::TERM);
+        first.0.succeeds();
+        let restarted = listening(&rig, &flags);
+        restarted.0.wait_to_say("now plays the replay");
+        play(&restarted, &takes[2]);
+        let expected = Vec::from_iter(takes.iter().flat_map(|it| it.pictures.clone()));
+        for pictures in pictures_of_both_exports(&rig) {
+            assert!(pictures == expected, "{scheme}: {} pictures of 300", pictures.len());
+        }
+    }
+}
