@@ -23,9 +23,17 @@ pub fn take_number(input: &mut &[u8]) -> Option<f64> {
 
 /// The number that an object in `input` has under `key`.
 pub fn find_number(input: &[u8], key: &str) -> Option<f64> {
+    take_number(&mut find(input, key)?)
+}
+
+/// The same for a string.
+pub fn find_string<'a>(input: &'a [u8], key: &str) -> Option<&'a [u8]> {
+    take_string(&mut find(input, key)?)
+}
+
+fn find<'a>(input: &'a [u8], key: &str) -> Option<&'a [u8]> {
     let key = with_length(key);
-    let at = input.windows(key.len()).position(|bytes| bytes == key)?;
-    take_number(&mut &input[at + key.len()..])
+    Some(&input[input.windows(key.len()).position(|bytes| bytes == key)? + key.len()..])
 }
 
 pub fn number(value: f64) -> Vec<u8> {

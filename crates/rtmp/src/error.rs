@@ -12,6 +12,12 @@ pub enum Error {
     /// The client asked to publish under another key.
     #[error("its stream key is wrong")]
     WrongKey,
+    /// Its key is that of a match that is over for good.
+    #[error("its match has been ended")]
+    Ended,
+    /// The origin has given a [`Refusal`](crate::Refusal).
+    #[error("it has been refused")]
+    Refused,
     /// The client closed its stream, or asked to play one.
     #[error("it has nothing to publish")]
     NothingToPublish,

@@ -8,7 +8,7 @@ use crate::chunk::{
     self, AMF0_COMMAND, COMMAND_CHUNK_STREAM, CONTROL_CHUNK_STREAM, ChunkReader, HANDSHAKE_BYTES,
     SET_CHUNK_SIZE, VERSION,
 };
-use crate::{Error, amf};
+use crate::{Error, Refusal, amf};
 
 /// The command that offers a feed, and the one that answers it.
 pub(crate) const OFFER: &str = "publishFeed";
@@ -73,13 +73,21 @@ pub struct FeedClient {
     chunks: ChunkReader,
     output: Vec<u8>,
     progress: Option<u64>,
+    refusal: Option<Refusal>,
 }
 
 impl Default for FeedClient {
     fn default() -> Self {
         let output = [&[VERSION][..], &[0; HANDSHAKE_BYTES]].concat();
         let chunks = ChunkReader::new();
-        Self { has_shaken_hands: false, unparsed: Vec::new(), chunks, output, progress: None }
+        Self {
+            has_shaken_hands: false,
+            unparsed: Vec::new(),
+            chunks,
+            output,
+            progress: None,
+            refusal: None,
+        }
     }
 }
 
@@ -113,7 +121,8 @@ impl FeedClient {
     fn on_command(&mut self, mut body: &[u8]) -> Result<(), Error> {
         // The only other answer to an offer is a refusal.
         if amf::take_string(&mut body).ok_or(Error::Malformed)? != PROGRESS.as_bytes() {
-            return Err(Error::WrongKey);
+            self.refusal = Refusal::parse(body);
+            return Err(if self.refusal.is_some() { Error::Refused } else { Error::WrongKey });
         }
         let values = amf::take_number(&mut body).and(body.strip_prefix(amf::NULL));
         let received = values.and_then(|mut it| amf::take_number(&mut it));
@@ -134,6 +143,11 @@ impl FeedClient {
     /// How many of the feed's bytes the origin has, if it has said so since the last call.
     pub fn take_progress(&mut self) -> Option<u64> {
         self.progress.take()
+    }
+
+    /// What the origin said, after [`Error::Refused`].
+    pub fn take_refusal(&mut self) -> Option<Refusal> {
+        self.refusal.take()
     }
 
     /// Sends the feed's next bytes. Nothing but these and the end may follow.
@@ -169,7 +183,7 @@ impl FeedClient {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Session;
+    use crate::{Remedy, Session};
 
     fn exchange(client: &mut FeedClient, session: &mut Session) -> Result<(), Error> {
         let outcome = session.handle_input(&client.take_output());
@@ -208,5 +222,15 @@ mod tests {
         client.send(b"video");
         assert_eq!(exchange(&mut client, &mut session), Err(Error::WrongKey));
         assert!(!session.is_publishing() && session.take_stream().is_empty());
+    }
+
+    #[test]
+    fn a_refusal_arrives_with_its_remedy_and_its_reason_on_one_line() {
+        for remedy in [Remedy::Stop, Remedy::Retry, Remedy::Skip] {
+            let (mut client, mut session) = offering("key", &FeedOffer::default());
+            session.refuse(&Refusal { remedy, reason: "no\ncodec".into() });
+            assert_eq!(exchange(&mut client, &mut session), Err(Error::Refused));
+            assert_eq!(client.take_refusal(), Some(Refusal { remedy, reason: "no codec".into() }));
+        }
     }
 }

@@ -6,8 +6,10 @@ mod chunk;
 mod error;
 mod feed;
 mod flv;
+mod refusal;
 mod session;
 
 pub use self::error::Error;
 pub use self::feed::{FeedClient, FeedOffer, Resend};
+pub use self::refusal::{Refusal, Remedy};
 pub use self::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES, Session};

@@ -7,7 +7,7 @@ use super::chunk::{
     Message, VERSION, take_uint,
 };
 use super::feed::{self, FeedOffer};
-use super::{Error, amf, flv};
+use super::{Error, Refusal, Remedy, amf, flv};
 
 /// What a client sends first, and must have sent before it is answered: C0 and C1.
 pub const HELLO_BYTES: usize = 1 + HANDSHAKE_BYTES;
@@ -27,7 +27,7 @@ const AGGREGATE: u8 = 22;
 const MEDIA_STREAM: u32 = 1;
 
 /// Says what a client is that shows this key, if it may publish.
-type Admit<Claim> = Box<dyn Fn(&[u8]) -> Option<Claim> + Send>;
+type Admit<Claim> = Box<dyn Fn(&[u8]) -> Result<Claim, Error> + Send>;
 
 /// Takes the bytes of an RTMP connection, and yields replies and, given the stream key, a stream.
 pub struct Session<Claim = ()> {
@@ -60,13 +60,15 @@ impl Session {
     pub fn new(key: &str) -> Self {
         // Hashes are compared in constant time.
         let key = blake3::hash(key.as_bytes());
-        Self::admitting(move |shown| (blake3::hash(shown) == key).then_some(()))
+        Self::admitting(move |shown| {
+            (blake3::hash(shown) == key).then_some(()).ok_or(Error::WrongKey)
+        })
     }
 }
 
 impl<Claim> Session<Claim> {
     /// One that lets a client publish if `admit` makes anything of its key.
-    pub fn admitting(admit: impl Fn(&[u8]) -> Option<Claim> + Send + 'static) -> Self {
+    pub fn admitting(admit: impl Fn(&[u8]) -> Result<Claim, Error> + Send + 'static) -> Self {
         Self {
             admit: Box::new(admit),
             claim: None,
@@ -107,6 +109,11 @@ impl<Claim> Session<Claim> {
     /// Tells the client how many bytes of its feed we have `received`, on this connection and earlier ones.
     pub fn tell_progress(&mut self, received: u64) {
         self.reply(0, feed::PROGRESS, 0.0, [amf::NULL.to_vec(), amf::number(received as f64)]);
+    }
+
+    /// Tells the client why it is about to be hung up on.
+    pub fn refuse(&mut self, Refusal { remedy, reason }: &Refusal) {
+        self.report(info("error", remedy.code(), reason));
     }
 
     /// After an error, send the replies and close the connection.
@@ -236,12 +243,11 @@ impl<Claim> Session<Claim> {
     }
 
     fn check_key(&mut self, key: &[u8]) -> Result<(), Error> {
-        self.claim = (self.admit)(key);
-        if self.claim.is_none() {
-            self.report(info("error", "NetStream.Publish.BadName", "Wrong key"));
-            return Err(Error::WrongKey);
-        }
-        self.stage = Stage::Publishing;
+        let claim = (self.admit)(key).inspect_err(|why| match why {
+            Error::WrongKey => self.report(info("error", "NetStream.Publish.BadName", "Wrong key")),
+            other => self.refuse(&Refusal::new(Remedy::Stop, &other.to_string())),
+        })?;
+        (self.claim, self.stage) = (Some(claim), Stage::Publishing);
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use swarmcast_node::{clock, http_client};
 use swarmcast_proto::{Instant, TimeDelta};
-use swarmcast_rtmp::{Error, FeedClient};
+use swarmcast_rtmp::{Error, FeedClient, Refusal};
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_rustls::rustls::{self, ClientConfig, ClientConnection, StreamOwned};
 
@@ -28,6 +28,8 @@ static TLS: LazyLock<Arc<ClientConfig>> = LazyLock::new(|| Arc::new(http_client:
 pub enum Failure {
     #[error("it refuses the stream key")]
     WrongKey,
+    #[error("it refuses the stream: {}", .0.reason)]
+    Refused(Refusal),
     #[error("its certificate is not to be trusted ({0}); if it is your own, set SSL_CERT_FILE")]
     Certificate(rustls::Error),
     #[error("it has not answered in RTMP; check the port, and rtmps:// or rtmp://")]
@@ -113,9 +115,11 @@ impl Connection {
             Some(0) => return Err(Failure::Closed),
             Some(len) => {
                 self.heard = clock::now();
-                self.client.handle_input(&buffer[..len]).map_err(|error| match error {
-                    Error::WrongKey => Failure::WrongKey,
-                    _ => Failure::NoHandshake,
+                let outcome = self.client.handle_input(&buffer[..len]);
+                outcome.map_err(|error| match self.client.take_refusal() {
+                    Some(refusal) => Failure::Refused(refusal),
+                    None if error == Error::WrongKey => Failure::WrongKey,
+                    None => Failure::NoHandshake,
                 })?;
             }
             None if clock::now() - self.heard > SILENCE => return Err(Failure::Silent),

@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use parking_lot::Mutex;
 use swarmcast_media::InputError;
 use swarmcast_node::clock;
-use swarmcast_rtmp::{Error, Session};
+use swarmcast_rtmp::{Error, Refusal, Remedy, Session};
 
 use super::feed::SharedFeed;
 
@@ -39,6 +39,7 @@ impl Outlets {
         let State { uplinks, feed } = &mut *self.0.lock();
         end(feed);
         *feed = Arc::default();
+        feed.lock().origins = uplinks.len();
         uplinks.iter().for_each(|it| _ = it.send(feed.clone()));
         feed.clone()
     }
@@ -55,9 +56,17 @@ fn end(feed: &SharedFeed) {
     feed.change(|it| _ = it.ended.get_or_insert(clock::now()));
 }
 
+/// No origin will take the feed, so the encoder must be told.
+#[derive(Debug, thiserror::Error)]
+#[error("no origin takes the stream: {0}")]
+struct Refused(String);
+
 /// Returns whether the feed goes on.
-fn keep(feed: &SharedFeed, bytes: Vec<u8>) -> Result<bool, InputError> {
+fn keep(feed: &SharedFeed, bytes: Vec<u8>) -> Result<bool> {
     feed.change(|feed| {
+        if let Some(reason) = feed.refusal(clock::now()) {
+            bail!(Refused(reason.into()));
+        }
         if feed.ended.is_none() && !bytes.is_empty() {
             feed.push(clock::now(), bytes)?;
         }
@@ -96,7 +105,7 @@ pub fn listen(listener: &TcpListener, key: Option<&str>, outlets: &Outlets) -> R
             thread::sleep(ACCEPT_RETRY);
             continue;
         };
-        let session = key.map_or_else(|| Session::admitting(|_| Some(())), Session::new);
+        let session = key.map_or_else(|| Session::admitting(|_| Ok(())), Session::new);
         let outlets = outlets.clone();
         // If there is no thread to spare, the connection is closed.
         let _ = thread::Builder::new().spawn(move || {
@@ -105,7 +114,9 @@ pub fn listen(listener: &TcpListener, key: Option<&str>, outlets: &Outlets) -> R
             feed.as_deref().map(end);
             match outcome {
                 Err(why)
-                    if why.is::<InputError>() || why.downcast_ref() == Some(&Error::WrongKey) =>
+                    if why.is::<InputError>()
+                        || why.is::<Refused>()
+                        || why.downcast_ref() == Some(&Error::WrongKey) =>
                 {
                     tracing::warn!("Refused an encoder: {why}.");
                 }
@@ -134,7 +145,11 @@ fn read_encoder(
                 outlets.begin()
             });
             feed.lock().kbps = session.declared_kbps();
-            if !keep(feed, session.take_stream())? {
+            let goes_on = keep(feed, session.take_stream()).inspect_err(|why| {
+                session.refuse(&Refusal::new(Remedy::Stop, &why.to_string()));
+                let _ = stream.write_all(&session.take_replies());
+            });
+            if !goes_on? {
                 break;
             }
         }

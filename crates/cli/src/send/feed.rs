@@ -1,6 +1,6 @@
 //! The last half minute of one encoder's stream, and the places in it at which an origin can begin.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,9 @@ const MAX_BYTES: u64 = 256 << 20;
 const UNLOGGED: TimeDelta = TimeDelta::secs(2);
 /// An encoder may begin with a backlog. Until it has run for this long, the origin must judge its age.
 const SETTLING: TimeDelta = TimeDelta::secs(2);
+
+/// An origin that still refuses a feed has said so again by then.
+const REFUSAL_LIFETIME: TimeDelta = TimeDelta::secs(15);
 
 /// A [`Feed`] that one thread writes and others read. Nothing waits for a reader.
 #[derive(Default)]
@@ -57,6 +60,10 @@ pub struct Feed {
     latest: Option<(MediaTime, Instant)>,
     pub kbps: Option<f64>,
     pub ended: Option<Instant>,
+    /// How many origins it is for.
+    pub origins: usize,
+    /// By origin: why it will never take this feed, and when it said so.
+    refusals: BTreeMap<String, (String, Instant)>,
 }
 
 struct Read {
@@ -130,6 +137,17 @@ impl Feed {
         Ok(())
     }
 
+    /// This `origin` would refuse it however often it was sent.
+    pub fn note_refusal(&mut self, now: Instant, origin: String, reason: String) {
+        self.refusals.insert(origin, (reason, now));
+    }
+
+    /// One origin's reason, if all of them refuse it.
+    pub fn refusal(&self, now: Instant) -> Option<&str> {
+        let mut standing = self.refusals.values().filter(|(_, at)| now - *at < REFUSAL_LIFETIME);
+        standing.nth(self.origins.checked_sub(1)?).map(|(reason, _)| &reason[..])
+    }
+
     /// The offset of the first byte that is kept.
     pub fn oldest(&self) -> u64 {
         self.reads.front().map_or(self.len, |it| it.offset)
@@ -150,6 +168,11 @@ impl Feed {
     pub fn start_for(&self, confirmed: u64) -> Option<Start> {
         let logged = self.read_with(confirmed).map_or(Instant::LONG_AGO, |it| it.came - UNLOGGED);
         self.starts.iter().rfind(|it| it.came <= logged).or(self.starts.front()).cloned()
+    }
+
+    /// The first start that is at this `offset` or later.
+    pub fn start_from(&self, offset: u64) -> Option<Start> {
+        self.starts.iter().find(|it| it.entry.offset >= offset).cloned()
     }
 
     /// What the origin must know of a `start`, so that it does not take old video for new, or broadcast

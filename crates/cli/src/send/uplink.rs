@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::{clock, fresh_seed};
-use swarmcast_rtmp::FeedOffer;
+use swarmcast_rtmp::{FeedOffer, Refusal, Remedy};
 
 use super::connection::{Connection, Failure};
 use super::destination::Destination;
-use super::feed::{Entry, KEPT, SharedFeed};
+use super::feed::{Entry, Feed, KEPT, SharedFeed, Start};
 
 /// Viewers' pictures stand still for this long after a restart.
 const RETRY: Duration = Duration::from_millis(100);
@@ -31,7 +31,9 @@ pub fn check(origin: &Destination) -> Result<()> {
     });
     match answer {
         Ok(_) => tracing::info!("{origin} is ready."),
-        Err(why @ (Failure::WrongKey | Failure::Certificate(_))) => bail!("{origin}: {why}"),
+        Err(why @ (Failure::WrongKey | Failure::Refused(_) | Failure::Certificate(_))) => {
+            bail!("{origin}: {why}")
+        }
         Err(why) => tracing::warn!("Cannot reach {origin} yet: {why}."),
     }
     Ok(())
@@ -51,6 +53,16 @@ struct Delivery {
     /// The offsets up to which the origin has had it, and may have.
     confirmed: u64,
     sent: u64,
+    /// The origin wants nothing before this offset.
+    wanted_from: u64,
+}
+
+impl Delivery {
+    /// Where to begin if the origin does not remember the feed.
+    fn start(&self, feed: &Feed) -> Option<Start> {
+        let start = feed.start_for(self.confirmed).filter(|it| it.entry.offset >= self.wanted_from);
+        start.or_else(|| feed.start_from(self.wanted_from))
+    }
 }
 
 /// How a connection ended, if it did not fail.
@@ -81,7 +93,7 @@ impl Uplink {
         loop {
             let (has_start, ended) = {
                 let feed = feed.lock();
-                (feed.start_for(0).is_some(), feed.ended)
+                (delivery.start(&feed).is_some(), feed.ended)
             };
             match ended {
                 Some(ended) if clock::now() - ended > KEPT => {
@@ -104,12 +116,27 @@ impl Uplink {
                     );
                     (delivery.session, delivery.confirmed) = (None, feed.lock().len);
                 }
+                Err(Failure::Refused(Refusal { remedy: Remedy::Skip, reason })) => {
+                    tracing::warn!("{} skips to the next keyframe: {reason}.", self.origin);
+                    (delivery.session, delivery.wanted_from) = (None, feed.lock().len);
+                }
                 Err(why) => {
+                    if let Failure::Refused(Refusal { remedy: Remedy::Stop, reason }) = &why {
+                        let mut feed = feed.lock();
+                        feed.note_refusal(clock::now(), self.origin.to_string(), reason.clone());
+                        if feed.ended.is_some() {
+                            tracing::warn!("Giving up on {}: {why}.", self.origin);
+                            return Ok(false);
+                        }
+                    }
                     let text = why.to_string();
                     if self.trouble.replace(text.clone()) != Some(text) {
                         tracing::warn!("Trying {} again: {why}.", self.origin);
                     }
-                    let is_refusal = matches!(why, Failure::WrongKey | Failure::Certificate(_));
+                    let is_refusal = matches!(
+                        why,
+                        Failure::WrongKey | Failure::Refused(_) | Failure::Certificate(_)
+                    );
                     thread::sleep(if is_refusal { RETRY_AFTER_REFUSAL } else { RETRY });
                 }
             }
@@ -133,7 +160,7 @@ impl Uplink {
         let mut connection = Connection::open(&self.origin)?;
         let (start, offer) = {
             let feed = feed.lock();
-            let start = feed.start_for(delivery.confirmed);
+            let start = delivery.start(&feed);
             let resend = start.as_ref().and_then(|it| feed.resend(clock::now(), it, delivery.sent));
             let id = delivery.session.as_ref().map_or(new_id, |(id, _)| id.clone());
             (start, FeedOffer { id, kbps: feed.kbps, resend })
@@ -142,7 +169,11 @@ impl Uplink {
         let received = connection.await_answer()?;
         let remembered = delivery.session.take().filter(|_| received > 0).map(|(_, entry)| entry);
         let begins_at = start.as_ref().map_or_else(|| feed.lock().oldest(), |it| it.entry.offset);
-        if remembered.is_none() && begins_at > delivery.confirmed {
+        // One that has asked to skip lacks nothing up to the first start since.
+        let skipped_to = feed.lock().start_from(delivery.wanted_from).map(|it| it.entry.offset);
+        let is_as_asked =
+            delivery.wanted_from >= feed.lock().oldest() && skipped_to == Some(begins_at);
+        if remembered.is_none() && begins_at > delivery.confirmed && !is_as_asked {
             self.warn_of_loss();
         }
         let Some(entry) = remembered.or(start.map(|it| it.entry)) else {

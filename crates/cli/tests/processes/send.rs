@@ -185,3 +185,46 @@ fn a_bad_address_key_or_input_is_an_error_that_does_not_show_the_key() {
     }
     assert!(!origin.said().contains("connected"));
 }
+
+#[test]
+fn an_origins_reason_for_refusing_reaches_the_encoder() {
+    let rig = Rig::new();
+    let (_origin, url) = listening(&rig, &format!("--input rtmp://127.0.0.1:0 --input-key {KEY}"));
+    let send =
+        rig.spawn(&format!("send --input rtmp://127.0.0.1:0 --to {}", url.replace("KEY", KEY)));
+    let sources = "-re -f lavfi -i testsrc2=size=160x90 -f lavfi -i sine=r=8000 -t 600";
+    let codecs = "-c:v libx264 -preset ultrafast -g 25 -c:a pcm_mulaw";
+    let mut encoder = ffmpeg(&format!("{sources} {codecs} -f flv {}", address_of(&send)));
+    assert!(!Process::spawn(&mut encoder).exit().success());
+    send.wait_to_say("no origin takes the stream");
+    assert!(send.said().contains("AAC"));
+}
+
+#[test]
+fn the_encoder_of_a_match_that_has_been_ended_is_told_so_even_after_a_restart() {
+    let (rig, flags) = (Rig::new(), format!("--cap 40Mbit --api-token {TOKEN}"));
+    let input =
+        format!("rtmp://{}", TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let start = || {
+        let server =
+            rig.spawn(&format!("serve --data data --listen 127.0.0.1:0 {flags} --input {input}"));
+        server.wait_to_say("Ready.");
+        server
+    };
+    let mut server = start();
+    wait_until("it has an API", || rig.path("data/api-address").exists());
+    let derby: Value =
+        serde_json::from_slice(&rig.output_of("stream add derby --data data --json")).unwrap();
+    rig.output_of("stream end derby --data data");
+    let is_told = || {
+        let to = text(&derby["publish"]["main"]);
+        let mut send = rig.command(&format!("send --input - --to {to}"));
+        let mut send = Process::spawn(send.stdin(Stdio::null()));
+        !send.exit().success() && send.said().contains("its match has been ended")
+    };
+    wait_until("it is told", is_told);
+    server.signal(Signal::KILL);
+    server.exit();
+    let _server = start();
+    wait_until("it is told again", is_told);
+}

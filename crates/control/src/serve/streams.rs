@@ -429,6 +429,10 @@ impl Streams {
     }
 
     fn follow(&mut self, id: &StreamId, record: &Record) -> io::Result<()> {
+        let was_open = self.all.get(id).is_none_or(|it| it.record.stage == Stage::Open);
+        if was_open && record.stage > Stage::Open && !self.removed.contains(id) {
+            self.host.encoders.note_end(&self.host.secret.input_key(id));
+        }
         if let Some(stream) = self.all.get_mut(id) {
             stream.follow(&self.host, id, record);
         } else if record.stage < Stage::Removed {

@@ -6,6 +6,7 @@ mod dating;
 mod encoder_delays;
 mod encoders;
 mod error;
+mod farewell;
 mod ffmpeg;
 mod file;
 mod file_start;
@@ -453,6 +454,7 @@ impl IngestBuilder {
             file_start: self.ingest.file_start.clone(),
             joint: None,
             call_reserve: None,
+            farewell: Default::default(),
             max_feed_lag: self.limits.max_feed_lag,
             tap: self.ingest.tap.clone(),
             repackages: self.repackages,

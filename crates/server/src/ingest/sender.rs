@@ -14,6 +14,7 @@ use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
 use super::attendance::Attendance;
 use super::dating::{self, Dates, HangUp, PauseWatch, Remedies};
+use super::farewell::Farewell;
 use super::file::Recording;
 use super::file_start::FileStart;
 use super::operator::Operator;
@@ -73,6 +74,7 @@ pub struct IngestSender {
     /// How the encoder that is being read follows the one before.
     pub joint: Option<Joint>,
     pub call_reserve: Option<CallReserve>,
+    pub farewell: Farewell,
     /// The most that one encoder's delay can exceed another's.
     pub max_feed_lag: TimeDelta,
     /// `None` if its source cannot be hung up on, or the operator would rather keep it.
@@ -137,11 +139,11 @@ impl IngestSender {
             );
         }
         let (mut patience, mut is_first) = (self.first_patience.unwrap_or(Duration::MAX), true);
-        while let Some(Session { stream, route, joint, call_reserve, feed, is_backup }) =
+        while let Some(Session { stream, route, joint, call_reserve, feed, is_backup, farewell }) =
             admitted.next(self.index, patience, &self.attendance)
         {
             self.operator.notify(format!("An encoder connected {route}."));
-            (self.joint, self.call_reserve) = (joint, call_reserve);
+            (self.joint, self.call_reserve, self.farewell) = (joint, call_reserve, farewell);
             if joint.is_some_and(|it| !it.is_measured) && self.max_feed_lag > TimeDelta::ZERO {
                 self.operator.notify(format!(
                     "Nothing shows how much more delay this encoder has than the last, so viewers skip \
@@ -162,8 +164,14 @@ impl IngestSender {
             self.restamper.splice();
             (self.failed_starts, self.bypassed) = (0, None);
             let notice = match self.read_live(stream, TsHandling::Package) {
+                Ok(()) if self.farewell.take_given_way() => {
+                    "The encoder has given way to another.".into()
+                }
                 Ok(()) => GONE_NOTICE.into(),
-                Err(error) => format!("Dropped the encoder: {error}"),
+                Err(error) => {
+                    self.farewell.refuse_for(&error);
+                    format!("Dropped the encoder: {error}")
+                }
             };
             self.operator.notify(notice);
             patience = end_after.unwrap_or(patience);
@@ -176,8 +184,8 @@ impl IngestSender {
             self.dates.forget_parting();
         }
         let pause = self.is_datagrams.then(PauseWatch::default);
-        let remedies =
-            Remedies { hang_up: self.hang_up, call_reserve: self.call_reserve.take(), pause };
+        let (call_reserve, farewell) = (self.call_reserve.take(), self.farewell.clone());
+        let remedies = Remedies { hang_up: self.hang_up, call_reserve, farewell, pause };
         let input =
             dating::follow(input, self.joint, self.dates.clone(), remedies, self.operator.clone());
         if !self.is_datagrams {

@@ -9,6 +9,7 @@ use swarmcast_media::{MediaTime, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
 use super::attendance::Attendance;
+use super::farewell::Farewell;
 use super::operator::Operator;
 use super::source::Source;
 use crate::log::input::InputTap;
@@ -31,13 +32,14 @@ pub(super) struct Session {
     /// See [`FeedStart::name`].
     pub feed: Option<u32>,
     pub is_backup: bool,
+    pub farewell: Farewell,
 }
 
 impl Session {
     /// One of which nothing is known but its `route`.
     pub fn new(stream: impl Source, route: String) -> Self {
-        let (joint, call_reserve, feed, is_backup) = Default::default();
-        Self { stream: Box::new(stream), route, joint, call_reserve, feed, is_backup }
+        let (joint, call_reserve, feed, is_backup, farewell) = Default::default();
+        Self { stream: Box::new(stream), route, joint, call_reserve, feed, is_backup, farewell }
     }
 }
 

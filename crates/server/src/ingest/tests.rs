@@ -84,19 +84,12 @@ fn an_encoder_that_connects_again_may_have_outlasted_a_freeze() {
         let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
         let (sessions, admitted) = mpsc::channel();
         for _ in 0..connections {
-            let stream = Box::new(std::iter::empty());
-            sessions
-                .send(Session {
-                    stream,
-                    route: String::new(),
-                    joint: None,
-                    call_reserve: None,
-                    feed: None,
-                })
-                .unwrap();
+            sessions.send(Session::new(std::iter::empty(), String::new())).unwrap();
         }
         drop(sessions);
-        builder.sender().read_sessions(&admitted, None);
+        builder
+            .sender()
+            .read_sessions(&SessionReceiver { admitted, is_away: Arc::default() }, None);
         builder.build().take_leap()
     };
     assert_eq!([1, 2].map(has_leapt), [false, true]);

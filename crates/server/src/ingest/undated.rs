@@ -82,7 +82,7 @@ mod tests {
             let picture = pes(VIDEO_PID, true, Some((ticks, ticks)), &[0; 2_000]);
             Ok((clock::now(), [tables(&[(H264, VIDEO_PID)]), picture].concat()))
         };
-        let remedies = Remedies { hang_up: None, call_reserve: None, pause: None };
+        let remedies = Remedies::default();
         let reads =
             follow(numbers.clone().map(read), None, dates.clone(), remedies, Default::default());
         for (read, frames) in reads.zip(numbers) {

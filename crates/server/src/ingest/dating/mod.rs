@@ -17,11 +17,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use swarmcast_media::{MediaTime, Piece, Splitter, WORRYING_LAG};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
+use swarmcast_rtmp::Remedy;
 
 pub use self::hang_up::{HangUp, too_old};
 use self::opening::{Opening, Reading};
 use self::parting::Parting;
 pub use self::pause::PauseWatch;
+use super::farewell::Farewell;
 use super::operator::Operator;
 use super::sessions::{CallReserve, Joint, OVERLAP};
 use super::source::Source;
@@ -177,9 +179,11 @@ impl Entries {
 }
 
 /// What can end a lag that one source does not make up.
+#[derive(Default)]
 pub struct Remedies {
     pub hang_up: Option<HangUp>,
     pub call_reserve: Option<CallReserve>,
+    pub farewell: Farewell,
     /// Only for datagrams.
     pub pause: Option<PauseWatch>,
 }
@@ -190,12 +194,13 @@ pub fn follow(
     input: impl Source,
     joint: Option<Joint>,
     dates: Dates,
-    Remedies { mut hang_up, call_reserve, pause }: Remedies,
+    Remedies { mut hang_up, call_reserve, farewell, pause }: Remedies,
     operator: Operator,
 ) -> impl Source {
     let (mut input, mut dater) = (Some(input), Dater::new(dates, hang_up.is_some()));
     (dater.first, dater.pause) = (joint.map(|it| it.first), pause);
     dater.is_level = joint.is_some_and(|it| it.is_level);
+    let joined = joint.map(|_| clock::now());
     std::iter::from_fn(move || {
         Some(input.as_mut()?.next()?.map(|(came, bytes)| {
             let now = clock::now();
@@ -203,7 +208,10 @@ pub fn follow(
             if std::mem::take(&mut dater.has_leapt) {
                 operator.note_leap();
             }
-            operator.warn_of_lag(dater.dates.lag().unwrap_or_default());
+            // What had waited for us, in reserve or at `swarmcast send`, is not late by the encoder's fault.
+            if joined.is_none_or(|it| now - it >= WORRYING_LAG) {
+                operator.warn_of_lag(dater.dates.lag().unwrap_or_default());
+            }
             dater.dates.0.lock().is_given_up &= dater.lag > WORRYING_LAG;
             let call_reserve = || {
                 dater.dates.0.lock().is_given_up = true;
@@ -215,6 +223,7 @@ pub fn follow(
                      can return at the present. What it held is not recorded, as --drop-late-encoder allows.",
                     dater.lag.as_secs_f64()
                 ));
+                farewell.refuse(Remedy::Skip, "the video is too late to be played");
                 input = None;
             }
             (came, bytes)

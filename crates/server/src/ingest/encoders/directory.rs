@@ -1,9 +1,10 @@
 //! Which stream an encoder is for, by the key or the stream id that it shows to a listener.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use swarmcast_rtmp::Error;
 
 use super::{Claim, Encoders};
 use crate::ingest::operator::Operator;
@@ -16,6 +17,8 @@ const BACKUP: &str = "backup";
 pub struct EncoderDirectory {
     /// Each stream's key and encoders, by its name. One with no name takes any stream id.
     streams: Arc<RwLock<HashMap<String, (String, Encoders)>>>,
+    /// The hashes of the keys of streams that have been ended.
+    ended: Arc<RwLock<HashSet<blake3::Hash>>>,
     pub(in crate::ingest) operator: Operator,
 }
 
@@ -37,6 +40,12 @@ impl EncoderDirectory {
         self.streams.write().remove(name);
     }
 
+    /// Encoders that show this `key` are told that their match has been ended.
+    pub fn note_end(&self, key: &str) {
+        let keys = [key.into(), Self::backup_key(key)];
+        self.ended.write().extend(keys.map(|it| blake3::hash(it.as_bytes())));
+    }
+
     /// News of refusals, in sentences for the operator.
     pub fn take_notices(&self) -> Vec<String> {
         self.operator.take_notices()
@@ -52,17 +61,17 @@ impl EncoderDirectory {
         format!("{name}/{BACKUP}")
     }
 
-    pub(in crate::ingest) fn by_key(&self, shown: &[u8]) -> Option<Claim> {
+    pub(in crate::ingest) fn by_key(&self, shown: &[u8]) -> Result<Claim, Error> {
         // Hashes are compared in constant time.
         let shown = blake3::hash(shown);
         let is_shown = |key: &str| blake3::hash(key.as_bytes()) == shown;
-        self.streams.read().values().find_map(|(key, encoders)| {
+        let claim = self.streams.read().values().find_map(|(key, encoders)| {
             let is_backup = is_shown(&Self::backup_key(key));
-            (is_backup || is_shown(key)).then(|| Claim {
-                encoders: encoders.clone(),
-                is_backup,
-                feed: None,
-            })
+            (is_backup || is_shown(key)).then(|| Claim::new(encoders, is_backup))
+        });
+        claim.ok_or_else(|| match self.ended.read().contains(&shown) {
+            true => Error::Ended,
+            false => Error::WrongKey,
         })
     }
 
@@ -74,9 +83,6 @@ impl EncoderDirectory {
         let (name, role) = id.split_once('/').unwrap_or((id, ""));
         let streams = self.streams.read();
         let (key, encoders) = streams.get(name).or(streams.get(""))?;
-        Some((
-            key.clone(),
-            Claim { encoders: encoders.clone(), is_backup: role == BACKUP, feed: None },
-        ))
+        Some((key.clone(), Claim::new(encoders, role == BACKUP)))
     }
 }

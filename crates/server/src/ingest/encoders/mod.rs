@@ -21,10 +21,12 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use swarmcast_node::Earmark;
 use swarmcast_proto::{Instant, Rate};
+use swarmcast_rtmp::Remedy;
 
 pub use self::directory::EncoderDirectory;
 use self::switcher::{Saver, Switcher, Turn};
 use super::SessionQueue;
+use super::farewell::Farewell;
 use super::operator::Operator;
 use super::sessions::{FeedStart, Joint, Session};
 use super::source::{Source, TimestampedBytes};
@@ -42,6 +44,7 @@ struct Output {
     reads: SyncSender<TimestampedBytes>,
     /// Its last reads, which any thread can send without waiting.
     end: Sender<Vec<TimestampedBytes>>,
+    farewell: Farewell,
 }
 
 /// The encoders of one input, by whatever listener they have come. Clones share them.
@@ -162,9 +165,14 @@ pub struct Claim {
     pub is_backup: bool,
     /// If it is `swarmcast send`.
     pub feed: Option<FeedStart>,
+    pub farewell: Farewell,
 }
 
 impl Claim {
+    fn new(encoders: &Encoders, is_backup: bool) -> Self {
+        Self { encoders: encoders.clone(), is_backup, feed: None, farewell: Farewell::default() }
+    }
+
     /// Reads an encoder that has proved its key, on a thread of its own. `route` says how it came.
     pub fn connect<S: Source>(
         self,
@@ -191,7 +199,13 @@ impl Connection {
         let shared = &self.claim.encoders.0;
         let mut state = shared.state.lock();
         shared.opened.wait_while_for(&mut state, |it| it.sessions.is_none(), OPENING_TIME);
-        let SessionQueue { operator, rendition, tap, .. } = state.sessions.clone()?;
+        let Some(SessionQueue { operator, rendition, tap, .. }) = state.sessions.clone() else {
+            drop(state);
+            let why = "the broadcast is over, or cannot be opened";
+            tracing::warn!("Refused an encoder {}: {why}.", self.route);
+            self.claim.farewell.refuse(Remedy::Retry, why);
+            return None;
+        };
         if state.switcher.begin(clock::now(), self.number)? {
             self.go_on_air(state, self.claim.feed.and_then(FeedStart::joint))?;
         } else {
@@ -222,6 +236,7 @@ impl Connection {
             }
             let output = match takeover {
                 Some((rest, joint)) => {
+                    state.output.iter().for_each(|it| it.farewell.give_way());
                     state.end_output(rest);
                     self.go_on_air(state, Some(joint))?
                 }
@@ -246,7 +261,8 @@ impl Connection {
         let sessions = state.sessions.clone()?;
         let ((reads, stream), (end, rest)) = (mpsc::sync_channel(QUEUE), mpsc::channel());
         state.feed = self.claim.feed;
-        state.output = Some(Output { reads: reads.clone(), end });
+        let farewell = self.claim.farewell.clone();
+        state.output = Some(Output { reads: reads.clone(), end, farewell: farewell.clone() });
         drop(state);
         let stream = stream.into_iter().chain(rest.into_iter().flatten()).map(Ok);
         let role = if self.claim.is_backup { ", as the backup" } else { "" };
@@ -258,8 +274,14 @@ impl Connection {
         });
         let (session, is_backup) =
             (Session::new(stream, format!("{}{role}", self.route)), self.claim.is_backup);
-        let session =
-            Session { joint, call_reserve: Some(call_reserve), feed, is_backup, ..session };
+        let session = Session {
+            joint,
+            call_reserve: Some(call_reserve),
+            feed,
+            is_backup,
+            farewell,
+            ..session
+        };
         sessions.admit(session).then_some(reads)
     }
 }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use swarmcast_proto::IpPrefix;
-use swarmcast_rtmp::{Error, HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES, Session};
+use swarmcast_rtmp::{Error, HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES, Refusal, Session};
 use tokio_rustls::rustls::ServerConfig;
 
 use super::tls::{TlsLayer, bytes_read};
@@ -141,6 +141,7 @@ impl Listener {
                     }
                     Err(
                         why @ (Error::WrongKey
+                        | Error::Ended
                         | Error::NotTls
                         | Error::TlsHandshake
                         | Error::Altered),
@@ -293,6 +294,12 @@ impl Connection {
     pub fn tell_progress(&mut self, received: u64) -> Result<(), Error> {
         self.session.tell_progress(received);
         self.take_output().and_then(|output| self.send(&output))
+    }
+
+    /// Says why it is about to be hung up on, if it can still be told.
+    pub fn refuse(&mut self, refusal: &Refusal) {
+        self.session.refuse(refusal);
+        let _ = self.take_output().and_then(|output| self.send(&output));
     }
 
     /// Sends the handshake reply that it has waited for, and returns its length.

@@ -31,7 +31,7 @@ pub fn listen(
             connection.meter.earmark(claim.encoders.earmark());
             let route = format!("over {protocol} from {}", connection.peer);
             if let Some(publisher) = feeds.admit(connection, operator.clone()) {
-                claim.feed = publisher.feed_start();
+                (claim.feed, claim.farewell) = (publisher.feed_start(), publisher.farewell.clone());
                 claim.connect(publisher, route, Publisher::declared_rate);
             }
         }

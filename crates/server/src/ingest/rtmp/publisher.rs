@@ -15,6 +15,7 @@ use swarmcast_rtmp::{Error, FeedOffer};
 use super::listener::Connection;
 use crate::clock;
 use crate::ingest::IngestTimestamper;
+use crate::ingest::farewell::Farewell;
 use crate::ingest::ladder::CONTAINER_KBPS;
 use crate::ingest::operator::Operator;
 use crate::ingest::sessions::FeedStart;
@@ -32,27 +33,34 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// A feed's newest connection, until its publisher takes it.
 type NextConnection = Mutex<Option<Connection>>;
 
-/// The feeds that are being read, by their names, which are secrets.
+/// The feeds that are being read or have just been dropped, by their names, which are secrets.
 #[derive(Default)]
-pub struct Feeds(BTreeMap<String, Weak<NextConnection>>);
+pub struct Feeds(BTreeMap<String, (Weak<NextConnection>, Farewell)>);
 
 impl Feeds {
-    /// `None` if the `connection` goes on with a feed that is being read, or only tries its key.
+    /// `None` if the `connection` goes on with a feed that is being read, is refused, or only tries its key.
     pub fn admit(&mut self, mut connection: Connection, operator: Operator) -> Option<Publisher> {
-        self.0.retain(|_, it| it.strong_count() > 0);
-        let mut feed = None;
+        self.0.retain(|_, (_, farewell)| farewell.may_refuse());
+        let (mut feed, mut farewell) = (None, Farewell::default());
         if let Some(id) = connection.session.feed().map(|it| it.id.clone()) {
-            if let Some(next) = self.0.get(&id).and_then(Weak::upgrade) {
-                *next.lock() = Some(connection);
-                return None;
+            if let Some((next, earlier)) = self.0.get(&id) {
+                // The reset of its last connection may have overtaken the reason.
+                if let Some(refusal) = earlier.take_refusal() {
+                    connection.refuse(&refusal);
+                    return None;
+                } else if let Some(next) = next.upgrade() {
+                    *next.lock() = Some(connection);
+                    return None;
+                }
+                farewell = earlier.clone();
             }
             connection.tell_progress(0).ok().filter(|()| !id.is_empty())?;
             let next = Arc::default();
-            self.0.insert(id, Arc::downgrade(&next));
+            self.0.insert(id, (Arc::downgrade(&next), farewell.clone()));
             feed = Some(Feed { next, received: 0, told: Instant::now() });
         }
         let timestamper = IngestTimestamper::since(clock::now());
-        Some(Publisher { connection, timestamper, is_open: true, feed, operator })
+        Some(Publisher { connection, timestamper, is_open: true, feed, operator, farewell })
     }
 }
 
@@ -63,6 +71,7 @@ pub struct Publisher {
     /// While another connection may go on with it.
     feed: Option<Feed>,
     operator: Operator,
+    pub farewell: Farewell,
 }
 
 struct Feed {
@@ -119,6 +128,14 @@ impl Publisher {
         }
         self.is_open = outcome.is_ok();
         true
+    }
+}
+
+impl Drop for Publisher {
+    fn drop(&mut self) {
+        if let Some(refusal) = self.farewell.refusal().filter(|_| self.is_open) {
+            self.connection.refuse(&refusal);
+        }
     }
 }
 

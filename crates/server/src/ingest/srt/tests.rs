@@ -448,7 +448,7 @@ mod gcm {
 #[test]
 #[cfg(target_os = "linux")]
 fn a_port_on_every_address_answers_from_the_one_that_was_called() {
-    let streams = EncoderDirectory::of_one(PASSPHRASE, Default::default());
+    let streams = EncoderDirectory::of_one(PASSPHRASE, Default::default(), Default::default());
     let (any, keys) = (([0, 0, 0, 0], 0).into(), ("", Rig::new().listener.cipher));
     let bound = listen(any, keys, UsedHandshakes::default(), Egress::new(None), streams).unwrap();
     let called = SocketAddr::from(([127, 0, 0, 2], bound.port()));
