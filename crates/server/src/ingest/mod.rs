@@ -711,6 +711,13 @@ impl Ingest {
         self.subtitles.count_from(start);
     }
 
+    /// See [`Schedule::stop`].
+    pub(crate) fn note_stop(&mut self) {
+        if let Err(error) = self.schedule.stop() {
+            tracing::warn!("The file's place could not be saved: {error}");
+        }
+    }
+
     /// What must outlast the input, until the broadcast is over.
     pub(crate) fn take_schedule(&mut self) -> Schedule {
         std::mem::take(&mut self.schedule)

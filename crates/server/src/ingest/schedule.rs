@@ -16,8 +16,12 @@ use crate::durable::{self, Readers};
 const LEAD: TimeDelta = TimeDelta::secs(10);
 /// Stands for the number of an input, for files of subtitles that go with live video.
 pub const SUBTITLES: usize = usize::MAX;
-/// Those begin again after this long off air. Nothing else tells a restart from another broadcast.
+/// Those begin again after this long off air, and so does a film that was stopped on purpose. Nothing else
+/// tells a restart from another broadcast.
 const LONGEST_OUTAGE: TimeDelta = TimeDelta::secs(300);
+
+/// Ends the line of a file that was stopped on purpose.
+const STOPPED: &str = "stopped";
 
 /// When a file began, by two clocks, since the wall clock may be set back.
 #[derive(Clone)]
@@ -27,6 +31,8 @@ struct Start {
     boot: String,
     /// Nothing beyond this much of it has been played. That holds whatever becomes of both clocks.
     limit_ms: i64,
+    /// The origin was stopped, and did not crash.
+    is_stopped: bool,
 }
 
 impl Start {
@@ -37,6 +43,7 @@ impl Start {
             uptime_ms: (date - Instant::ZERO).as_millis(),
             boot: clock::boot_id(),
             limit_ms: 0,
+            is_stopped: false,
         }
     }
 
@@ -49,6 +56,7 @@ impl Start {
             uptime_ms: uptime_ms.parse().ok()?,
             boot: boot.into(),
             limit_ms: limit_ms.parse().ok()?,
+            is_stopped: fields.get(4) == Some(&STOPPED),
         })
     }
 
@@ -58,6 +66,11 @@ impl Start {
         let by_uptime =
             if is_same_boot { now.uptime_ms.saturating_sub(self.uptime_ms) } else { self.limit_ms };
         TimeDelta::millis(by_uptime.max(now.unix_ms.saturating_sub(self.unix_ms)).max(0))
+    }
+
+    /// Whether it has been off air for too long to be the same broadcast.
+    fn is_long_past(&self) -> bool {
+        self.elapsed() - TimeDelta::millis(self.limit_ms) >= LONGEST_OUTAGE
     }
 
     /// The same moment by the clocks as they now stand.
@@ -90,8 +103,9 @@ impl Schedule {
             let (identity, began) = line.rsplit_once(' ')?;
             Some((identity.to_owned(), Start::parse(began)?))
         };
-        let earlier = text.lines().map(entry).collect::<Option<_>>();
-        let earlier = earlier.ok_or_else(|| io::Error::other("it is damaged"))?;
+        let earlier = text.lines().map(entry).collect::<Option<BTreeMap<_, _>>>();
+        let mut earlier = earlier.ok_or_else(|| io::Error::other("it is damaged"))?;
+        earlier.retain(|_, it| !(it.is_stopped && it.is_long_past()));
         Ok(Self {
             path: Some(path.into()),
             earlier,
@@ -125,7 +139,7 @@ impl Schedule {
 
     /// Notes a `file` of subtitles for live video. Returns how far in it is, if a broadcast was cut short just now.
     pub fn add_subtitles(&mut self, file: &Metadata) -> TimeDelta {
-        self.earlier.retain(|_, it| it.elapsed() - TimeDelta::millis(it.limit_ms) < LONGEST_OUTAGE);
+        self.earlier.retain(|_, it| !it.is_long_past());
         // The limit is ahead of the truth, and a cue that is early is as wrong as one that is late.
         // So it counts only if the wall clock has fallen behind what had surely been played.
         if let Some(began) = self.earlier.get_mut(&identity(file)) {
@@ -168,9 +182,10 @@ impl Schedule {
         let _ = self.finish_saving();
         let mut text = String::new();
         for (identity, began) in self.files.values_mut() {
-            if let Some(Start { unix_ms, uptime_ms, boot, limit_ms }) = began {
+            if let Some(Start { unix_ms, uptime_ms, boot, limit_ms, is_stopped }) = began {
                 *limit_ms = (clock::now() + LEAD - Instant::ZERO).as_millis() - *uptime_ms;
-                text += &format!("{identity} {unix_ms},{uptime_ms},{boot},{limit_ms}\n");
+                text += &format!("{identity} {unix_ms},{uptime_ms},{boot},{limit_ms}");
+                text += &if *is_stopped { format!(",{STOPPED}\n") } else { "\n".into() };
             }
         }
         let write =
@@ -180,6 +195,16 @@ impl Schedule {
 
     fn finish_saving(&mut self) -> io::Result<()> {
         self.saving.take().map_or(Ok(()), |it| it.join().expect("writing a file does not panic"))
+    }
+
+    /// The operator has stopped the origin. If that is for long, it was a rehearsal.
+    pub fn stop(&mut self) -> io::Result<()> {
+        let mut begun = self.files.values_mut().filter_map(|(_, began)| began.as_mut()).peekable();
+        if begun.peek().is_none() {
+            return Ok(());
+        }
+        begun.for_each(|it| it.is_stopped = true);
+        self.save()
     }
 
     /// Every input has ended. Once this is dropped, the next run is a new broadcast. An origin that
@@ -313,5 +338,20 @@ mod tests {
     #[test]
     fn a_line_of_release_0_5_is_read() {
         assert_eq!(Start::parse("7,5,boot").map(|it| (it.unix_ms, it.limit_ms)), Some((7, 0)));
+    }
+
+    #[test]
+    fn a_film_that_was_stopped_long_ago_begins_again_and_one_that_crashed_goes_on() {
+        let minutes = |is_stopped: bool, outage_min: i64| {
+            let folder = tempfile::tempdir().unwrap();
+            let (path, film) = (folder.path().join("schedule"), folder.path().metadata().unwrap());
+            let mut first = Schedule::open(&path).unwrap();
+            first.add(0, &film);
+            first.on_air(0, clock::now() - TimeDelta::secs(61)).unwrap();
+            first.files.get_mut(&0).unwrap().1.as_mut().unwrap().unix_ms -= 60_000 * outage_min;
+            if is_stopped { first.stop() } else { first.save() }.unwrap();
+            Schedule::open(&path).unwrap().add(0, &film).as_millis() / 60_000
+        };
+        assert_eq!([minutes(true, 4), minutes(true, 20), minutes(false, 20)], [5, 0, 21]);
     }
 }

@@ -177,7 +177,7 @@ impl Server {
             rewind.end(self.driver.role_mut());
         }
         self.pipeline.stop_hls();
-        outcome
+        outcome.inspect(|()| self.pipeline.note_stop())
     }
 
     fn serve(

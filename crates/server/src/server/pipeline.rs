@@ -278,6 +278,10 @@ impl Pipeline {
         self.hls.as_ref().is_some_and(HlsPackager::is_awaited)
     }
 
+    pub(super) fn note_stop(&mut self) {
+        self.ingest.iter_mut().for_each(Ingest::note_stop);
+    }
+
     /// Leaves HLS players to the replay, if there is one.
     pub(super) fn stop_hls(&mut self) {
         self.hls = None;
