@@ -59,6 +59,7 @@ use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 use self::attendance::Attendance;
 use self::dating::{Dates, HangUp};
 use self::encoder_delays::EncoderDelays;
+use self::encoders::LastOnAir;
 pub use self::encoders::{EncoderDirectory, Encoders};
 pub use self::error::IngestError;
 use self::file::Recording;
@@ -369,6 +370,7 @@ impl IngestBuilder {
         let first_came = match inlet {
             Inlet::Udp(datagrams) => datagrams.open(sessions, end_after),
             Inlet::Keyed(encoders) => {
+                self.recall_last_run(encoders, sessions.rendition);
                 self.ingest.encoders.push(encoders.clone());
                 self.attendance.include(encoders.clone());
                 encoders.open(sessions)
@@ -376,6 +378,20 @@ impl IngestBuilder {
         };
         // Input is dated by when its socket was last seen empty.
         self.expect_live(first_came.unwrap_or_else(clock::now) - TimeDelta::millis(200));
+    }
+
+    /// Has the `encoders` of this `input` go on from the last that an earlier run saved of it.
+    fn recall_last_run(&self, encoders: &Encoders, input: usize) {
+        let Some(tap) = &self.ingest.tap else { return };
+        let came = tap.last_saved(input as u8).map(|(stream, ago)| {
+            let came = clock::now() - TimeDelta::from_secs_f64(ago.as_secs_f64());
+            if self.hang_up.is_some() {
+                self.ingest.dates[input].recall_parting(&stream, came);
+            }
+            // What came last may have been sent to viewers, and not yet saved.
+            came + TimeDelta::millis(500)
+        });
+        encoders.recall(LastOnAir::open(tap.data(), input, came));
     }
 
     /// Reads `encoders`, which come by listeners that other streams share, until they are hung up on.

@@ -131,13 +131,6 @@ impl IngestSender {
 
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &SessionReceiver, end_after: Option<Duration>) {
-        let tap = self.tap.as_ref().filter(|_| self.hang_up.is_some());
-        if let Some((stream, ago)) = tap.and_then(|it| it.last_saved(self.index as u8)) {
-            self.dates.recall_parting(
-                &stream,
-                clock::now() - TimeDelta::from_secs_f64(ago.as_secs_f64()),
-            );
-        }
         let (mut patience, mut is_first) = (self.first_patience.unwrap_or(Duration::MAX), true);
         while let Some(Session { stream, route, joint, call_reserve, feed, is_backup, farewell }) =
             admitted.next(self.index, patience, &self.attendance)

@@ -5,6 +5,7 @@
 
 mod comparisons;
 mod directory;
+mod earlier;
 mod pace;
 mod reserve;
 mod switcher;
@@ -24,6 +25,7 @@ use swarmcast_proto::{Instant, Rate};
 use swarmcast_rtmp::Remedy;
 
 pub use self::directory::EncoderDirectory;
+pub(super) use self::earlier::LastOnAir;
 use self::switcher::{Saver, Switcher, Turn};
 use super::SessionQueue;
 use super::farewell::Farewell;
@@ -67,6 +69,7 @@ struct State {
     output: Option<Output>,
     /// Of the latest to go on air.
     feed: Option<FeedStart>,
+    last_on_air: Option<LastOnAir>,
 }
 
 impl State {
@@ -135,6 +138,11 @@ impl Encoders {
     pub(super) fn is_awaited(&self) -> bool {
         let state = self.0.state.lock();
         state.sessions.is_none() && state.switcher.connections().len() > 0
+    }
+
+    /// Call it before [`Self::open`], if the input is saved.
+    pub(super) fn recall(&self, last_on_air: LastOnAir) {
+        self.0.state.lock().last_on_air = Some(last_on_air);
     }
 
     /// Returns when the first came of the encoders that have been waiting for this.
@@ -206,6 +214,12 @@ impl Connection {
             self.claim.farewell.refuse(Remedy::Retry, why);
             return None;
         };
+        let Claim { is_backup, feed, .. } = self.claim;
+        if let Some(end) =
+            state.last_on_air.as_ref().and_then(|it| it.end_of_another(is_backup, feed))
+        {
+            state.switcher.follow_earlier_run(self.number, end);
+        }
         if state.switcher.begin(clock::now(), self.number)? {
             self.go_on_air(state, self.claim.feed.and_then(FeedStart::joint))?;
         } else {
@@ -261,6 +275,7 @@ impl Connection {
         let sessions = state.sessions.clone()?;
         let ((reads, stream), (end, rest)) = (mpsc::sync_channel(QUEUE), mpsc::channel());
         state.feed = self.claim.feed;
+        state.last_on_air.iter_mut().for_each(|it| it.set(self.claim.is_backup, self.claim.feed));
         let farewell = self.claim.farewell.clone();
         state.output = Some(Output { reads: reads.clone(), end, farewell: farewell.clone() });
         drop(state);

@@ -62,6 +62,8 @@ struct Feed {
     is_kept_waiting: bool,
     /// Its connection has ended. See [`Switcher::poll_last_turn`].
     has_left: bool,
+    /// When another encoder's video last came, before a restart.
+    earlier_end: Option<Instant>,
     /// While it is not on air.
     saver: Option<Saver>,
 }
@@ -106,6 +108,7 @@ impl Switcher {
             comparisons: Comparisons::default(),
             is_kept_waiting: false,
             has_left: false,
+            earlier_end: None,
             saver: None,
         };
         self.feeds.insert(self.last_number, feed);
@@ -131,6 +134,11 @@ impl Switcher {
         Some(self.gone.insert(feed).reserve.release_all())
     }
 
+    /// That connection is not the one whose video came until this `end`, before we started. Call it before [`Self::begin`].
+    pub fn follow_earlier_run(&mut self, number: u64, end: Instant) {
+        self.feeds.entry(number).and_modify(|it| it.earlier_end = Some(end));
+    }
+
     /// Call it before a connection's first read. Returns whether it goes on air at once, if it is still wanted.
     pub fn begin(&mut self, now: Instant, number: u64) -> Option<bool> {
         let feed = self.feeds.get(&number)?;
@@ -139,7 +147,9 @@ impl Switcher {
                 && !feed.is_return_of(last)
                 && now - last.bytes.last < LONGEST_FEED_LAG
         };
-        let is_first = self.on_air.is_none() && !self.gone.as_ref().is_some_and(may_repeat);
+        let is_first = self.on_air.is_none()
+            && !self.gone.as_ref().is_some_and(may_repeat)
+            && feed.earlier_end.is_none_or(|it| now - it >= LONGEST_FEED_LAG);
         if is_first {
             self.put_on_air(now, number, false);
         } else {
@@ -268,6 +278,9 @@ impl Switcher {
             return None;
         }
         let (last, has_stopped) = match &self.on_air {
+            None if self.gone.is_none() => {
+                return self.take_over_from_earlier_run(now, number, next);
+            }
             None => (self.gone.as_mut()?, true),
             Some(on_air) => {
                 let last = self.feeds.get_mut(&on_air.number)?;
@@ -327,6 +340,32 @@ impl Switcher {
         }
         self.put_on_air(now, number, true);
         Some(Turn { takeover, reads: next.reserve.take_from(start) })
+    }
+
+    /// Nothing shows how much delay the `next` has. Until viewers could be sent any of it, the one that was
+    /// on air may come back, and spare them that skip.
+    fn take_over_from_earlier_run(
+        &mut self,
+        now: Instant,
+        number: u64,
+        next: &mut Feed,
+    ) -> Option<Turn> {
+        let (aired_until, start) = (next.earlier_end?, next.reserve.start_after(None)?);
+        if now < aired_until + self.limits.max_feed_lag {
+            next.is_kept_waiting = true;
+            return None;
+        }
+        let joint = Joint {
+            first: (start.keyframe.time, next.reserve.timeline.date(start.keyframe.position)),
+            aired_until,
+            delay: None,
+            is_measured: false,
+            is_return: false,
+            is_level: next.reserve.timeline.is_level(now),
+        };
+        next.saver = None;
+        self.put_on_air(now, number, true);
+        Some(Turn { takeover: Some((Vec::new(), joint)), reads: next.reserve.take_from(start) })
     }
 }
 

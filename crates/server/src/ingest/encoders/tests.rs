@@ -568,3 +568,26 @@ fn three_backups_at_a_high_rate_are_saved_byte_for_byte_whenever_they_connect() 
     }
     assert!(*off_air.lock() == sent);
 }
+
+#[test]
+fn after_a_restart_another_encoder_waits_for_the_one_that_was_on_air_and_then_repeats_nothing() {
+    let case = Case::drawn(Fault::Stalls).next().unwrap();
+    for main_returns in [true, false] {
+        let (mut switcher, end_ms) = (Switcher::default(), 1_000);
+        let backup = switcher.connect(at(0), true);
+        switcher.follow_earlier_run(backup, at(end_ms));
+        assert_eq!(switcher.begin(at(end_ms), backup), Some(false));
+        let mut joints = Vec::new();
+        for (nth, (ms, _, bytes)) in case.reads(1).into_iter().enumerate().take(250) {
+            if nth == 20 && main_returns {
+                let main = switcher.connect(at(ms), false);
+                assert_eq!(switcher.begin(at(ms), main), Some(true));
+                break;
+            }
+            let turn = switcher.on_read(at(ms), backup, (at(ms), bytes)).unwrap();
+            joints.extend(turn.takeover.map(|(_, it)| it.live_from(UNKNOWN_FEED_LAG)));
+            switcher.on_sent(at(ms), backup);
+        }
+        assert_eq!(joints, Vec::from_iter((!main_returns).then_some(at(end_ms + 8_000))));
+    }
+}

@@ -74,6 +74,11 @@ impl InputTap {
         self.shared.logged_sound.clone()
     }
 
+    /// The data folder that it saves in.
+    pub fn data(&self) -> &std::path::Path {
+        &self.shared.data
+    }
+
     /// The end of what an earlier run saved of this `input`, as a stream, and how long ago that came.
     pub fn last_saved(&self, input: u8) -> Option<(Vec<u8>, Duration)> {
         let (stream, time) = super::replay::last_saved(&self.shared.data, input)?;
