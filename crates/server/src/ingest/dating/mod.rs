@@ -8,6 +8,7 @@ mod hang_up;
 mod opening;
 mod parting;
 mod pause;
+mod slow_clock;
 #[cfg(test)]
 mod tests;
 
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_media::{MediaTime, Piece, Splitter, WORRYING_LAG};
+use swarmcast_media::{Container, MediaTime, Piece, Splitter, WORRYING_LAG};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 use swarmcast_rtmp::Remedy;
 
@@ -23,6 +24,7 @@ pub use self::hang_up::{HangUp, too_old};
 use self::opening::{Opening, Reading};
 use self::parting::Parting;
 pub use self::pause::PauseWatch;
+use self::slow_clock::SlowClock;
 use super::farewell::Farewell;
 use super::operator::Operator;
 use super::sessions::{CallReserve, Joint, OVERLAP};
@@ -39,6 +41,11 @@ const DOUBTFUL_LEAP: TimeDelta = TimeDelta::secs(1);
 const CHANGE_OF_WRITER: TimeDelta = TimeDelta::millis(500);
 /// A date may be this much after its read's arrival, which then stands in its place.
 const JITTER: TimeDelta = TimeDelta::millis(300);
+
+/// A fragment of MP4 counts as no older than this for its length.
+const LONGEST_FRAGMENT: TimeDelta = TimeDelta::secs(2);
+/// What a slow clock has lost is made good at this share of its time, which is more than it can lose.
+const EXCUSING_SHARE: f64 = 0.03;
 
 /// The dates of one input's recent reads. Clones share them.
 #[derive(Clone)]
@@ -264,6 +271,8 @@ struct Dater {
     lag: TimeDelta,
     /// The timestamps have shown that our clock may have stood still.
     has_leapt: bool,
+    /// How many have been read.
+    bytes: u64,
 }
 
 impl Dater {
@@ -286,6 +295,7 @@ impl Dater {
             latest_came: latest,
             lag,
             has_leapt,
+            bytes: 0,
         }
     }
 
@@ -298,6 +308,7 @@ impl Dater {
             self.begin(now, came);
         }
         self.dates.0.lock().by_arrival.push_if_new(Entry { came, date });
+        self.bytes += bytes.len() as u64;
         let split = self.split(came, bytes);
         if split.is_none() {
             self.dates.note(Entry { came, date: Instant::NEVER });
@@ -306,6 +317,7 @@ impl Dater {
         pieces.iter().for_each(|piece| self.on_pictures(now, piece));
         let heard = sounds.into_iter().filter_map(|(id, time)| self.on_sound(now, id, time)).max();
         self.follow_opening(now);
+        self.excuse_slow_clock(now);
         if let Some((first, (date, lag))) = pieces.first().zip(heard)
             && pieces.iter().all(|it| it.frames.is_empty())
         {
@@ -357,6 +369,18 @@ impl Dater {
         }
     }
 
+    /// A slow clock is no lateness, so what it loses is added to its timestamps.
+    fn excuse_slow_clock(&mut self, now: Instant) {
+        let Some(picture) = self.picture.as_mut().filter(|it| it.latest_came == now) else {
+            return;
+        };
+        let made = TimeDelta::micros(picture.ticks.wrapping_mul(100) / 9);
+        let lost = picture.slow_clock.note(now, made, self.bytes);
+        for track in self.sounds.values_mut().chain([picture]).filter(|_| lost > TimeDelta::ZERO) {
+            track.to_excuse = (track.to_excuse + lost).min(track.clock.lag());
+        }
+    }
+
     /// All that it has read so far turns out to be this late.
     fn take_on_lag(&mut self, now: Instant, lag: TimeDelta) {
         (self.lag, self.latest) = (lag, Instant::LONG_AGO);
@@ -386,7 +410,14 @@ impl Dater {
     }
 
     fn on_pictures(&mut self, now: Instant, piece: &Piece) {
-        for (nth, &time) in piece.decode_times.iter().enumerate() {
+        // A long fragment's wait is the muxer's own delay, which it has had from its start.
+        let is_fragment = Container::of(&piece.bytes) == Container::Mp4;
+        let is_early = |time: &MediaTime| {
+            let last = piece.decode_times[piece.decode_times.len() - 1];
+            is_fragment && time_between(*time, last) > LONGEST_FRAGMENT
+        };
+        let times = &piece.decode_times[piece.decode_times.partition_point(is_early)..];
+        for (nth, &time) in times.iter().enumerate() {
             let has_restarted = |it: &mut Track| time.ticks_after(it.latest) < 0;
             let mut opens =
                 self.picture.is_none().then(|| self.opened.take().unwrap_or(piece.came));
@@ -487,6 +518,11 @@ struct Track {
     gain: TimeDelta,
     /// The last timestamp leapt out of a backlog, and was not believed.
     has_doubted: bool,
+    /// Only the picture's is used.
+    slow_clock: SlowClock,
+    /// What its clock has lost by being slow: what is yet to be added to its timestamps, and what has been.
+    to_excuse: TimeDelta,
+    excused: TimeDelta,
 }
 
 impl Track {
@@ -499,6 +535,9 @@ impl Track {
             last_step: None,
             gain: TimeDelta::ZERO,
             has_doubted: false,
+            slow_clock: SlowClock::default(),
+            to_excuse: TimeDelta::ZERO,
+            excused: TimeDelta::ZERO,
         }
     }
 
@@ -525,10 +564,13 @@ impl Track {
         self.gain += (step - waited - lag).max(TimeDelta::ZERO);
         // An encoder that drops its backlog skips to the present. A jump beyond that shows nothing of the lag.
         let has_jumped = lag.min(step - waited - lag) > DOUBTFUL_LEAP;
+        let excused = self.to_excuse.min(step.scaled(EXCUSING_SHARE)).min(lag);
+        (self.to_excuse, self.excused) = (self.to_excuse - excused, self.excused + excused);
+        let reading = micros(self.ticks).wrapping_add(self.excused.as_micros());
         if self.last_step.replace(step).is_some_and(is_same_writer) && has_jumped {
-            self.clock = OtherClock::lagging(now, micros(self.ticks), lag);
+            self.clock = OtherClock::lagging(now, reading, lag);
             return Some(true);
         }
-        Some(self.clock.read(now, micros(self.ticks)))
+        Some(self.clock.read(now, reading))
     }
 }

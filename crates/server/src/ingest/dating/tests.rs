@@ -264,7 +264,45 @@ fn a_pipe_that_has_paused_and_then_keeps_level_is_played_again() {
 fn a_pipe_whose_clock_is_slow_is_still_played_after_an_hour() {
     let mut dater = Dater::new(Dates::new(MAX_DELAY), false);
     let ages = (0..3_600_000).step_by(200).map(|ms| age(&mut dater, ms + ms / 200, &picture(ms)));
-    assert!(ages.max() < Some(6_400), "known issue: it passes for one behind a thin link");
+    assert!(
+        ages.max() < Some(6_400),
+        "known issue: with frames of one size, it passes for one behind a thin link"
+    );
+}
+
+/// The age that each picture is given in half an hour, with its true age, in ms. The source's clock loses so
+/// many `thousandths`, its link carries this `share` of its mean rate, and it stops for `pause_ms` in its tenth minute.
+fn ages_of_uneven_frames(thousandths: i64, share: f64, pause_ms: i64) -> Vec<(i64, i64)> {
+    let (mut dater, mut link_ms) = (Dater::new(Dates::new(MAX_DELAY), false), 0.0_f64);
+    let padding = frame(SOUND_PID + 1, 0);
+    let ages = (0..45_000).map(|nth: i64| {
+        let made_ms = 40 * nth * (1_000 + thousandths) / 1_000;
+        let packets = if nth % 50 == 0 { 109 } else { nth * 7_919 % 7 };
+        let bytes = [picture(40 * nth), padding.repeat(packets as usize)].concat();
+        let mean_len = picture(0).len() as f64 + padding.len() as f64 * (109.0 + 49.0 * 3.0) / 50.0;
+        let held_ms = if nth >= 15_000 { pause_ms } else { 0 };
+        link_ms =
+            link_ms.max((made_ms + held_ms) as f64) + 40.0 * bytes.len() as f64 / mean_len / share;
+        let came_ms = link_ms as i64 + nth * 104_729 % 11;
+        (age(&mut dater, came_ms, &bytes), came_ms - made_ms)
+    });
+    ages.collect()
+}
+
+#[test]
+fn a_slow_clock_is_no_lateness_if_its_frames_come_by_their_times_and_not_by_their_sizes() {
+    for thousandths in [3, 5, 10, 18] {
+        let worst = ages_of_uneven_frames(thousandths, 10.0, 0).into_iter().max().unwrap().0;
+        assert!(worst < 1_200, "{worst} ms at {thousandths} thousandths");
+    }
+}
+
+#[test]
+fn a_link_that_is_as_slightly_too_thin_is_late_and_so_is_a_slow_clock_that_is_held_up() {
+    for (thousandths, share, pause_ms) in [(0, 0.99, 0), (0, 0.985, 0), (10, 10.0, 12_000)] {
+        let (given, real) = *ages_of_uneven_frames(thousandths, share, pause_ms).last().unwrap();
+        assert!(real > 11_000 && given > real - 1_500, "{given} ms for {real}");
+    }
 }
 
 #[test]
