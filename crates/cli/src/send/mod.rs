@@ -74,13 +74,13 @@ pub fn run(args: &Args) -> Result<()> {
     let (status, stop) = (Status::start_as(args.log.log_format), Stop::on_signals()?);
     let listener = open(args)?;
     let checks = origins.iter().cloned().map(|it| thread::spawn(move || uplink::check(&it)));
-    Vec::from_iter(checks).into_iter().try_for_each(join)?;
+    let accepted = Vec::from_iter(checks).into_iter().map(join).collect::<Result<Vec<_>>>()?;
 
-    let start = |origin| {
+    let start = |(origin, has_accepted)| {
         let (outlet, feeds) = mpsc::channel();
-        (outlet, thread::spawn(move || Uplink::new(origin).run(&feeds)))
+        (outlet, thread::spawn(move || Uplink::new(origin, has_accepted).run(&feeds)))
     };
-    let (outlets, uplinks): (Vec<_>, Vec<_>) = origins.into_iter().map(start).unzip();
+    let (outlets, uplinks): (Vec<_>, Vec<_>) = origins.into_iter().zip(accepted).map(start).unzip();
     let outlets = Outlets::new(outlets);
     let reader = match (listener, outlets.clone(), args.encoder_key.clone()) {
         (Some(listener), outlets, key) => {
@@ -90,7 +90,8 @@ pub fn run(args: &Args) -> Result<()> {
         }
         (None, outlets, _) => thread::spawn(move || encoder::read_pipe(io::stdin(), &outlets)),
     };
-    while !stop.is_asked() && !reader.is_finished() {
+    while !stop.is_asked() && !reader.is_finished() && !uplinks.iter().any(JoinHandle::is_finished)
+    {
         thread::sleep(POLL_INTERVAL);
     }
     outlets.close();
@@ -100,7 +101,7 @@ pub fn run(args: &Args) -> Result<()> {
     Vec::from_iter(uplinks.into_iter().map(join)).into_iter().collect()
 }
 
-fn join(thread: JoinHandle<Result<()>>) -> Result<()> {
+fn join<T>(thread: JoinHandle<Result<T>>) -> Result<T> {
     thread.join().expect("it does not panic")
 }
 

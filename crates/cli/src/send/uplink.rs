@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::{clock, fresh_seed};
+use swarmcast_proto::Instant;
 use swarmcast_rtmp::{FeedOffer, Refusal, Remedy};
 
 use super::connection::{Connection, Failure};
@@ -24,25 +25,28 @@ const RETRY_AFTER_REFUSAL: Duration = Duration::from_secs(1);
 const IDLE: Duration = Duration::from_millis(20);
 
 /// Fails if the `origin` is there and will never take a feed. One that is away may come later.
-pub fn check(origin: &Destination) -> Result<()> {
+/// Returns whether it has taken the key.
+pub fn check(origin: &Destination) -> Result<bool> {
     let answer = Connection::open(origin).and_then(|mut connection| {
         connection.client.offer(&origin.key, &FeedOffer::default());
         connection.await_answer()
     });
-    match answer {
+    match &answer {
         Ok(_) => tracing::info!("{origin} is ready."),
         Err(why @ (Failure::WrongKey | Failure::Refused(_) | Failure::Certificate(_))) => {
             bail!("{origin}: {why}")
         }
         Err(why) => tracing::warn!("Cannot reach {origin} yet: {why}."),
     }
-    Ok(())
+    Ok(answer.is_ok())
 }
 
 pub struct Uplink {
     origin: Destination,
     /// The last failure, so that each is told once.
     trouble: Option<String>,
+    /// When we were last in touch with it, if it has ever taken the key.
+    accepted: Option<Instant>,
 }
 
 /// How far one feed has got.
@@ -73,8 +77,8 @@ enum Outcome {
 }
 
 impl Uplink {
-    pub fn new(origin: Destination) -> Self {
-        Self { origin, trouble: None }
+    pub fn new(origin: Destination, has_accepted: bool) -> Self {
+        Self { origin, trouble: None, accepted: has_accepted.then(clock::now) }
     }
 
     /// Fails if the origin lacks the end of the last feed.
@@ -121,9 +125,12 @@ impl Uplink {
                     (delivery.session, delivery.wanted_from) = (None, feed.lock().len);
                 }
                 Err(why) => {
-                    if let Failure::Refused(Refusal { remedy: Remedy::Stop, reason }) = &why {
+                    if let Some(reason) = self.lasting_reason(&why) {
                         let mut feed = feed.lock();
-                        feed.note_refusal(clock::now(), self.origin.to_string(), reason.clone());
+                        feed.note_refusal(clock::now(), self.origin.to_string(), reason);
+                        if self.accepted.is_none() && feed.refusal(clock::now()).is_some() {
+                            bail!("{}: {why}", self.origin);
+                        }
                         if feed.ended.is_some() {
                             tracing::warn!("Giving up on {}: {why}.", self.origin);
                             return Ok(false);
@@ -140,6 +147,18 @@ impl Uplink {
                     thread::sleep(if is_refusal { RETRY_AFTER_REFUSAL } else { RETRY });
                 }
             }
+        }
+    }
+
+    /// Why the origin refuses, unless trying again may yet deliver all.
+    fn lasting_reason(&self, why: &Failure) -> Option<String> {
+        match why {
+            Failure::Refused(Refusal { remedy: Remedy::Stop, reason }) => Some(reason.clone()),
+            // A certificate may be renewed, or a key put back, while we still have what it lacks.
+            Failure::WrongKey | Failure::Certificate(_) => {
+                self.accepted.is_none_or(|it| clock::now() - it > KEPT).then(|| why.to_string())
+            }
+            _ => None,
         }
     }
 
@@ -182,7 +201,9 @@ impl Uplink {
         delivery.session = Some((offer.id, entry.clone()));
         self.trouble = None;
         tracing::info!("Sending to {}.", self.origin);
-        let outcome = send(&mut connection, feed, &entry, received, delivery)?;
+        let outcome = send(&mut connection, feed, &entry, received, delivery);
+        self.accepted = Some(clock::now());
+        let outcome = outcome?;
         connection.client.end();
         // If we closed first, with its reports unread, the reset could overtake the end.
         while connection.exchange().is_ok() {
