@@ -3,10 +3,17 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::encoders::Encoders;
+use super::sessions::Session;
+
+/// How often an input with no encoder looks at whether the broadcast is to end.
+const END_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Which of one broadcast's inputs may still bring video. Clones share it.
 #[derive(Clone, Default)]
@@ -43,6 +50,32 @@ impl Attendance {
         state.is_over = state.is_over
             || (state.present.is_empty() && Encoders::close_all_if_unused(&state.encoders));
         state.is_over
+    }
+}
+
+/// The other end of a [`SessionQueue`](super::sessions::SessionQueue).
+pub(super) struct SessionReceiver {
+    pub admitted: Receiver<Session>,
+    pub is_away: Arc<AtomicBool>,
+}
+
+impl SessionReceiver {
+    /// The next encoder of this `input`. It waits for as long as `patience`, and then while any other input goes on.
+    pub fn next(&self, input: usize, patience: Duration, all: &Attendance) -> Option<Session> {
+        let began = std::time::Instant::now();
+        loop {
+            if began.elapsed() >= patience || self.is_away.load(Ordering::SeqCst) {
+                all.leave(input);
+                if all.try_to_end() {
+                    return None;
+                }
+            }
+            match self.admitted.recv_timeout(END_CHECK_INTERVAL) {
+                Ok(session) => return all.enter(input).then_some(session),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return None,
+            }
+        }
     }
 }
 

@@ -56,7 +56,7 @@ use swarmcast_media::{
 };
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
-use self::attendance::Attendance;
+use self::attendance::{Attendance, SessionReceiver};
 use self::dating::{Dates, HangUp};
 use self::encoder_delays::EncoderDelays;
 use self::encoders::LastOnAir;
@@ -74,7 +74,7 @@ use self::relief::{Relief, Standing};
 use self::schedule::SUBTITLES;
 pub(crate) use self::schedule::Schedule;
 use self::sender::{IngestSender, Pacing, Report};
-use self::sessions::{LagLimits, Session, SessionQueue, SessionReceiver};
+use self::sessions::{LagLimits, Session, SessionQueue};
 use self::source::{PipeReader, QUEUE, TimestampedBytes};
 pub use self::srt::{
     Cipher as SrtCipher, Event as SrtEvent, Listener as SrtListener, UsedHandshakes,

@@ -12,14 +12,14 @@ use swarmcast_media::{
 };
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
-use super::attendance::Attendance;
+use super::attendance::{Attendance, SessionReceiver};
 use super::dating::{self, Dates, HangUp, PauseWatch, Remedies};
 use super::farewell::Farewell;
 use super::file::Recording;
 use super::file_start::FileStart;
 use super::operator::Operator;
 use super::parameter_sets::ParameterSets;
-use super::sessions::{CallReserve, GONE_NOTICE, Joint, SessionReceiver};
+use super::sessions::{CallReserve, GONE_NOTICE, Joint};
 use super::source::{Source, TimestampedBytes};
 use super::source_keyframes::tap_keyframes;
 use super::stretches::stretches;

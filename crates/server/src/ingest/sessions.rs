@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender};
-use std::time::Duration;
+use std::sync::mpsc::SyncSender;
 
 use swarmcast_media::{MediaTime, TsHandling};
 use swarmcast_proto::{Instant, TimeDelta, UNKNOWN_FEED_LAG};
 
-use super::attendance::Attendance;
 use super::farewell::Farewell;
 use super::operator::Operator;
 use super::source::Source;
@@ -17,9 +15,6 @@ use crate::log::input::InputTap;
 pub(super) const GONE_NOTICE: &str = "The encoder has gone; viewers wait for it to come back.";
 /// An encoder with less delay than the last may have its dates moved on by this much, so that none goes back.
 pub(super) const OVERLAP: TimeDelta = TimeDelta::millis(500);
-
-/// How often an input with no encoder looks at whether the broadcast is to end.
-const END_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One encoder's connection.
 pub(super) struct Session {
@@ -132,31 +127,5 @@ impl SessionQueue {
     pub fn admit(&self, session: Session) -> bool {
         self.is_away.store(false, Ordering::SeqCst);
         self.sender.send(session).is_ok()
-    }
-}
-
-/// The other end of a [`SessionQueue`].
-pub(super) struct SessionReceiver {
-    pub admitted: Receiver<Session>,
-    pub is_away: Arc<AtomicBool>,
-}
-
-impl SessionReceiver {
-    /// The next encoder of this `input`. It waits for as long as `patience`, and then while any other input goes on.
-    pub fn next(&self, input: usize, patience: Duration, all: &Attendance) -> Option<Session> {
-        let began = std::time::Instant::now();
-        loop {
-            if began.elapsed() >= patience || self.is_away.load(Ordering::SeqCst) {
-                all.leave(input);
-                if all.try_to_end() {
-                    return None;
-                }
-            }
-            match self.admitted.recv_timeout(END_CHECK_INTERVAL) {
-                Ok(session) => return all.enter(input).then_some(session),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return None,
-            }
-        }
     }
 }

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_media::{Container, MediaTime, Piece, Splitter, WORRYING_LAG};
+use swarmcast_media::{MediaTime, Piece, Splitter, WORRYING_LAG, ts};
 use swarmcast_proto::{Instant, OtherClock, TimeDelta};
 use swarmcast_rtmp::Remedy;
 
@@ -411,7 +411,7 @@ impl Dater {
 
     fn on_pictures(&mut self, now: Instant, piece: &Piece) {
         // A long fragment's wait is the muxer's own delay, which it has had from its start.
-        let is_fragment = Container::of(&piece.bytes) == Container::Mp4;
+        let is_fragment = piece.bytes.first() != Some(&ts::SYNC);
         let is_early = |time: &MediaTime| {
             let last = piece.decode_times[piece.decode_times.len() - 1];
             is_fragment && time_between(*time, last) > LONGEST_FRAGMENT
