@@ -9,6 +9,8 @@ use crate::mp4::{self, Unit};
 use crate::ts::Packet;
 use crate::{Container, Part, h264};
 
+const PICTURES: &str = "pictures";
+
 /// Something that was recorded, and is not in an export.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Omission {
@@ -16,6 +18,16 @@ pub struct Omission {
     pub what: String,
     /// `None` if no cause is known.
     pub why: Option<String>,
+}
+
+impl Omission {
+    /// What is left out when a stream cannot be read on.
+    pub const A_PART: &str = "a part";
+
+    /// Whether more than sound, or the end of a picture, is left out.
+    pub fn has_pictures(&self) -> bool {
+        self.what.contains(PICTURES) || self.what == Self::A_PART
+    }
 }
 
 impl fmt::Display for Omission {
@@ -109,7 +121,7 @@ impl Ledger {
     /// What is missing at the stream's end, where the packager has said that it `dropped` these.
     pub fn omission(&self, dropped: &[&str]) -> Option<Omission> {
         let sounds = self.sounds.max(0) + self.further_sounds;
-        let counts = [(self.pictures, "pictures"), (sounds, "frames of sound")];
+        let counts = [(self.pictures, PICTURES), (sounds, "frames of sound")];
         let missing = counts.iter().filter(|(count, _)| *count > 0);
         let what = Vec::from_iter(missing.map(|(count, name)| format!("{count} {name}")));
         let dropped = match dropped {

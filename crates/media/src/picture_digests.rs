@@ -2,10 +2,10 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
-use crate::Part;
 use crate::mp4::{self, Codec, Kind, Unit};
 use crate::picture_reader::slices;
 use crate::ts::{self, Packet};
+use crate::{MediaTime, Part};
 
 /// One coded picture, less all that a muxer may add to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,12 +27,15 @@ impl PictureDigest {
 /// Follows the [`Part`]s of one group of pictures.
 #[derive(Default)]
 pub struct DigestReader {
+    is_ts: Option<bool>,
     chunks: mp4::Framer,
     /// In MPEG-TS, the type and the PID of the video.
     leading: Option<(u8, u16)>,
     /// In MPEG-TS, the picture that has yet to end.
     open: Option<Vec<u8>>,
     digests: Vec<PictureDigest>,
+    /// When each picture that has begun is decoded.
+    times: Vec<MediaTime>,
 }
 
 impl DigestReader {
@@ -46,7 +49,9 @@ impl DigestReader {
 
     /// Takes whole packets of MPEG-TS, or else more of MP4.
     pub(crate) fn push_bytes(&mut self, bytes: &[u8]) {
-        if bytes.first() != Some(&ts::SYNC) {
+        // A generation of MP4 may begin with any byte, so only the first bytes show the container.
+        self.is_ts = self.is_ts.or(bytes.first().map(|&it| it == ts::SYNC));
+        if self.is_ts != Some(true) {
             return self.push_chunks(bytes);
         }
         self.leading = self.leading.or_else(|| ts::leading_stream(bytes));
@@ -54,14 +59,20 @@ impl DigestReader {
         for packet in bytes.as_chunks().0.iter().map(Packet).filter(|it| Some(it.pid()) == pid) {
             let payload = packet.payload();
             let header = payload.get(8).filter(|_| packet.starts_pes());
-            if packet.dts_and_pts().is_some() {
+            if let Some((dts, _)) = packet.dts_and_pts() {
                 self.end_picture();
+                self.times.push(MediaTime::from_ticks(dts));
                 self.open = Some(Vec::new());
             }
             let body = payload.get(header.map_or(0, |&it| 9 + usize::from(it))..);
             let open = self.open.as_mut().filter(|it| it.len() < Self::MAX_BYTES);
             open.into_iter().for_each(|it| it.extend(body.unwrap_or_default()));
         }
+    }
+
+    /// When each of the pictures so far is decoded.
+    pub fn times(&self) -> &[MediaTime] {
+        &self.times
     }
 
     /// All of the group's, in the order in which they came.
@@ -81,6 +92,7 @@ impl DigestReader {
             let (Unit::Chunk(chunk), Some(init)) = (unit, &self.chunks.init) else { continue };
             let (kind, codec) = (init.leading_kind(), init.track(Kind::Video).map(|it| &it.codec));
             for sample in chunk.samples.iter().filter(|it| it.kind == kind) {
+                self.times.push(MediaTime::from_ticks(sample.dts));
                 let sample = chunk.bytes.get(sample.data.clone()).unwrap_or_default();
                 self.digests.push(match codec {
                     Some(Codec::H264(config)) => {

@@ -8,6 +8,7 @@ mod hls_input;
 mod hls_segments;
 mod keyframes;
 mod muxers;
+mod names;
 mod players;
 mod settings;
 mod television;
