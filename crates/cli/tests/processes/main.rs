@@ -21,6 +21,8 @@ mod disk_space;
 #[cfg(target_os = "linux")]
 mod domain;
 #[cfg(target_os = "linux")]
+mod drawn_exports;
+#[cfg(target_os = "linux")]
 mod edge;
 #[cfg(target_os = "linux")]
 mod exports;

@@ -3,7 +3,8 @@
 
 use std::fs;
 
-use swarmcast_proto::wire::{Term, term_fields};
+use swarmcast_media::{Keyframe, PictureReader};
+use swarmcast_proto::wire::{Term, manifest_fields, term_fields};
 use swarmcast_proto::{Epoch, Generation, SigningKey};
 use swarmcast_store::log::input::Session;
 use swarmcast_store::log::{Finding, LogError, replay};
@@ -46,7 +47,7 @@ fn term(rig: &Rig, nth: u64, tail: &Generation, bytes: &[Generation]) -> Vec<Gen
     bytes.iter().map(sign).collect()
 }
 
-fn framed(record: &[u8]) -> Vec<u8> {
+pub fn framed(record: &[u8]) -> Vec<u8> {
     let (len, hash) = (record.len() as u32, blake3::hash(record));
     [b"SWL1", &len.to_le_bytes(), &(!len).to_le_bytes(), &hash.as_bytes()[..8], record].concat()
 }
@@ -297,4 +298,80 @@ fn a_session_that_an_old_disk_has_the_start_of_goes_on_in_the_copy() {
         .iter()
         .for_each(|it| fs::write(rig.path(it), []).unwrap());
     assert!(rig.output_of("export a") == clip);
+}
+
+/// Takes this share of the records from the middle of the input that the folder `name` has saved.
+fn lose_input(rig: &Rig, name: &str, tenths: std::ops::Range<usize>) {
+    let file = crate::saved_input::input_files(&rig.path(name)).remove(0);
+    let mut bytes = fs::read(&file).unwrap();
+    let len = bytes.len();
+    bytes[len * tenths.start / 10..len * tenths.end / 10].fill(1);
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_lone_origins_log_fills_a_hole_in_its_input() {
+    let (rig, clip) = (Rig::new(), clip(12));
+    recorded(&rig, "a", &clip);
+    lose_input(&rig, "a", 3..6);
+    assert!(rig.output_of("export a") == clip);
+}
+
+#[test]
+fn an_epoch_that_begins_before_the_last_has_stopped_repeats_nothing() {
+    let (rig, clip) = (Rig::new(), clip(12));
+    let [first, second] =
+        [("a", &clip[..clip.len() * 7 / 10]), ("b", &clip[clip.len() * 4 / 10..])].map(
+            |(name, input)| {
+                // The origins of a pair name each keyframe. This clip's differ in their timestamps.
+                let name_keyframe = |it: &Generation| {
+                    let mut manifest = it.manifest().clone();
+                    if let Some(keyframe) =
+                        manifest.keyframe.then(|| Keyframe::of(it.bytes())).flatten()
+                    {
+                        manifest
+                            .extensions
+                            .set(manifest_fields::PICTURE_ID, &(keyframe.due.ticks() as u32));
+                    }
+                    Generation::sign(manifest, it.bytes().into(), &key(&rig))
+                };
+                Vec::from_iter(recorded(&rig, name, input).iter().map(name_keyframe))
+            },
+        );
+    // The standby went on with the first epoch, and the origin came back and began another.
+    let later = term(&rig, 1, &first[4], &first[5..first.len() - 1]);
+    shelve(&rig, "a", &[&first[..5], &second].concat(), &later);
+    let pictures =
+        |ts: &[u8]| Vec::from_iter(PictureReader::default().push(ts).iter().map(|it| it.name));
+    assert_eq!(pictures(&rig.output_of("export a --rendition 0")), pictures(&clip));
+}
+
+#[test]
+fn a_run_that_only_the_log_had_is_not_lost_in_silence() {
+    for is_paired in [false, true] {
+        let rig = Rig::new();
+        record(&rig, &clip(1), "");
+        fs::remove_dir_all(rig.path("data/input")).unwrap();
+        fs::remove_file(rig.path("data/input.ends")).unwrap();
+        record_later(&rig, &other_clip(1), "");
+        is_paired.then(|| fs::write(rig.path("data/log/followed"), []).unwrap());
+        assert!(!notes(&rig, "export data --output whole.ts").contains("Damaged or missing"));
+        fs::remove_file(&rig.segments()[0]).unwrap();
+        assert!(notes(&rig, "export data --output short.ts").contains("Damaged or missing"));
+    }
+}
+
+#[test]
+fn a_jump_in_the_timestamps_is_named_with_its_length_by_export_and_by_verify() {
+    let rig = Rig::new();
+    let source = "-f lavfi -i testsrc2=size=160x90:rate=25 -t 9 -pix_fmt yuv420p -g 25 -bf 0 -sc_threshold 0";
+    let holed =
+        format!("{source} -vf select=lt(n\\,50)+gte(n\\,150) -fps_mode passthrough -f mpegts -");
+    record(&rig, &ffmpeg(&holed).output().unwrap().stdout, "");
+    for flags in ["", "--rendition 0"] {
+        let said = notes(&rig, &format!("export data {flags}"));
+        assert!(said.starts_with("At 2 s, ") && said.contains(" 4.0 s"), "{said}");
+    }
+    let verified = String::from_utf8(rig.output_of("verify data")).unwrap();
+    assert_eq!(verified.matches(" 4.0 s").count(), 2, "{verified}");
 }

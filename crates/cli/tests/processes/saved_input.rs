@@ -235,6 +235,9 @@ fn a_flipped_bit_is_found_and_costs_only_its_group_in_every_container() {
         bytes[100] ^= 1;
         fs::write(&file, bytes).unwrap();
         rig.spawn("verify data").fails_with("the saved input has flaws");
+        assert_eq!(exported_pictures(&rig, "data"), footage.pictures, "{options}");
+        // The log has supplied that group.
+        fs::remove_dir_all(rig.path("data/log")).unwrap();
         assert_eq!(exported_pictures(&rig, "data"), footage.pictures[25..], "{options}");
         assert!(export_notes(&rig, "data").contains("--rendition 0"));
         assert!(export_notes(&rig, "data --raw").contains("missing parts"));

@@ -9,6 +9,7 @@ use crate::log::input::Session;
 use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::Format;
 
+use super::check::{Check, Owed, Verdict, Wanted};
 use super::destination::Destination;
 use super::folder::{Folder, Role};
 use super::folder_reader::Choice;
@@ -79,6 +80,7 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         inputs: Vec::new(),
         writes_others: false,
         failure: None,
+        owed: if args.window.is_everything() { Owed::All } else { Owed::Between },
     };
     if args.raw {
         ensure!(args.data.len() == 1, "--raw joins nothing; name one folder");
@@ -92,6 +94,8 @@ fn write_recording(args: &ExportArgs) -> Result<()> {
         links.iter().all(|it| it.stream == links[0].stream),
         "the two folders are of different streams; name an origin's and its standby's"
     );
+    let wanted = rendition.map_or(Wanted::Input(input), Wanted::Rendition);
+    job.writer.check = Some(Check::begin(&args.data, links[0].stream, wanted));
     let mut folders = sources(&args.data, &links[0].stream, choice)?;
     job.inputs
         .extend(folders.iter().filter(|it| it.has_input).map(|it| it.with_lane(it.lane.clone())));
@@ -141,6 +145,7 @@ fn say(note: &str) {
 }
 
 const SHORT: &str = "the export is written, but lacks some of what was saved; keep the data folder";
+const WRONG: &str = "the export is written, but does not agree with what was saved; keep the data folder, and please report it";
 const ONE_STREAM: &str = "some of the video needs a file of its own; name a file with --output";
 
 /// What a file has, and anything more to say of it.
@@ -163,6 +168,7 @@ struct Job<'a> {
     writes_others: bool,
     /// Why it must fail once all else is written.
     failure: Option<&'static str>,
+    owed: Owed,
 }
 
 impl Job<'_> {
@@ -181,11 +187,13 @@ impl Job<'_> {
     /// One reading is enough for the whole of one folder, and a live origin cannot overtake that.
     fn write_as_read(&mut self, folder: &Folder) -> Result<()> {
         let mut primer = Primer::default();
-        let Account { notes, short_takes, .. } = video::read(folder, self.choice, |mut slice| {
-            primer.push(&mut slice, true);
-            self.writer.push(slice, None)
-        })?;
+        let Account { notes, short_takes, omits_pictures, .. } =
+            video::read(folder, self.choice, |mut slice| {
+                primer.push(&mut slice, true);
+                self.writer.push(slice, None)
+            })?;
         notes.losses.iter().chain(&notes.breaks).for_each(|it| self.note(it));
+        self.owed = if omits_pictures { Owed::Unknown } else { self.owed };
         self.failure = short_takes.first().map(|_| SHORT);
         self.writer.end_file()
     }
@@ -193,6 +201,7 @@ impl Job<'_> {
     /// `fills` are what each source's reserves have beside a hole.
     fn write_plan(&mut self, plan: &Plan, folders: &[Folder], fills: &[Plan]) -> Result<()> {
         plan.notes.iter().for_each(|it| self.note(it));
+        self.owed = if plan.omits_pictures { Owed::Unknown } else { self.owed };
         if plan.files.is_empty() {
             return Ok(());
         }
@@ -231,6 +240,7 @@ impl Job<'_> {
                 }
                 None => {
                     say(&format!("{what} is left out."));
+                    self.owed = Owed::Unknown;
                     // A stream with no hole has the time of a replaced term. It also has the match of an
                     // origin that was not named and never went on air.
                     let is_spare = !self.args.data.contains(path) && terms.is_empty();
@@ -285,7 +295,11 @@ impl Job<'_> {
                 "Sound that came before any picture was left out; with --output FILE, it gets a file of its own.",
             ),
         }
-        for (nth, path) in self.writer.destination.finish()?.iter().enumerate().skip(1) {
+        let files = self.writer.destination.finish()?;
+        let verdict = self.writer.check.map(|it| it.finish(self.owed, &files)).transpose()?;
+        let Verdict { jumps, faults } = verdict.unwrap_or_default();
+        jumps.iter().for_each(|it| say(it));
+        for (nth, path) in files.iter().enumerate().skip(1) {
             say(&match self.headings.get(&nth) {
                 Some(Heading { what, more }) => format!("{what} is in {}. {more}", path.display()),
                 None => format!(
@@ -316,7 +330,8 @@ impl Job<'_> {
                 ));
             }
         }
-        self.failure.map_or(Ok(()), |it| Err(anyhow!(it)))
+        faults.iter().for_each(|it| say(it));
+        self.failure.or(faults.first().map(|_| WRONG)).map_or(Ok(()), |it| Err(anyhow!(it)))
     }
 }
 

@@ -4,10 +4,13 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use crate::log::Held;
+use crate::log::input::InputFinding;
+use anyhow::Result;
 use swarmcast_proto::{Epoch, GenerationNumber};
 
-use super::lanes::Lane;
+use super::lanes::{Lane, replay_lane};
 use super::loans::Loans;
+use super::splices::Splicer;
 
 /// A folder's saved input, some of the log, or both in turn.
 pub struct Folder {
@@ -65,6 +68,16 @@ impl Folder {
     pub fn with_lane(&self, lane: Option<Lane>) -> Self {
         let (&Self { has_input, has_resends, .. }, terms) = (self, self.terms.clone());
         Self { has_input, has_resends, lane, terms, ..Self::new(&self.path, self.role) }
+    }
+
+    /// Shows `visit` its saved input, with each feed of this `input` in as few sessions as it can be.
+    pub fn replay(&self, input: u8, visit: impl FnMut(InputFinding) -> Result<()>) -> Result<()> {
+        if !self.has_resends {
+            return replay_lane(&self.path, input, self.lane.as_ref(), visit);
+        }
+        let mut splicer = Splicer::new(input, visit);
+        replay_lane(&self.path, input, self.lane.as_ref(), |it| splicer.push(it))?;
+        splicer.settle()
     }
 
     pub fn of_lane(path: &Path, lane: Lane) -> Self {

@@ -10,7 +10,7 @@ use swarmcast_media::{Format, InputError, MediaTime, Part, Remuxer, TsHandling};
 use swarmcast_proto::{Epoch, Generation, Instant, Manifest, TimeDelta};
 
 use super::folder::{Folder, LoggedRun};
-use super::lanes::{Lane, replay_lane, replay_off_air};
+use super::lanes::{Lane, replay_off_air};
 use super::run_end::RunEnd;
 use super::runs::{Runs, Sessions, deletion, unsaved};
 use super::slice::{Slice, Take};
@@ -36,6 +36,8 @@ pub struct Notes {
     pub breaks: Vec<String>,
     /// More is lost than the end of a picture.
     pub has_lost_video: bool,
+    /// Some saved input could not be read at all.
+    pub has_unusable_input: bool,
 }
 
 /// Shows `visit` each slice in turn, until it fails.
@@ -53,6 +55,7 @@ pub fn read(
         sessions: Sessions::default(),
         open: None,
         sent_as: None,
+        has_unusable_input: false,
     };
     match (choice, &folder.lane) {
         (Choice::Input(input, format), _) if folder.has_input => {
@@ -65,14 +68,20 @@ pub fn read(
     }
     reader.read_log_below(u64::MAX)?;
     reader.end_run()?;
-    let FolderReader { mut losses, log: LogPlace { runs, end, .. }, sessions, .. } = reader;
+    let FolderReader {
+        mut losses,
+        log: LogPlace { runs, end, .. },
+        sessions,
+        has_unusable_input,
+        ..
+    } = reader;
     let has_lost_video = !losses.is_empty();
     losses.extend(end.notes.iter().map(|&it| it.into()));
     let mut breaks = Vec::from_iter(runs.describe().chain(sessions.describe()));
     if breaks.len() == 1 && sessions.have_no_break() && runs.have_no_break() {
         breaks.clear();
     }
-    Ok(Notes { losses, breaks, has_lost_video })
+    Ok(Notes { losses, breaks, has_lost_video, has_unusable_input })
 }
 
 /// Sentences for what a `finding` shows to be missing from the saved input.
@@ -95,6 +104,7 @@ struct FolderReader<'a, V> {
     open: Option<OpenSession>,
     /// The run that the origin was broadcasting when it saved what is being read.
     sent_as: Option<Epoch>,
+    has_unusable_input: bool,
 }
 
 #[derive(Default)]
@@ -133,7 +143,7 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
     fn read_input(&mut self, input: u8, format: Format) -> Result<()> {
         // Where the log stood when the origin last started.
         let (folder, mut start) = (self.folder, None);
-        replay_lane(&folder.path, input, folder.lane.as_ref(), |finding| {
+        folder.replay(input, |finding| {
             self.losses.extend(losses_in(&finding));
             match finding {
                 InputFinding::SentAs(SentAs { run, .. }) => self.sent_as = Some(run),
@@ -228,7 +238,7 @@ impl<V: FnMut(Slice) -> Result<()>> FolderReader<'_, V> {
             Err(error) => {
                 let loss = format!("Some saved input was left out, which --raw writes: {error}.");
                 self.losses.extend([loss, TRY_THE_LOG.into()]);
-                (open.reader, open.is_unusable) = (None, true);
+                (open.reader, open.is_unusable, self.has_unusable_input) = (None, true, true);
             }
         }
         Ok(())

@@ -7,8 +7,8 @@ use swarmcast_proto::TimeDelta;
 use super::index::Group;
 
 /// A shorter wait is a network's jitter, and not worth a change of encoder.
-const LEAST_HOLE: TimeDelta = TimeDelta::secs(1);
-const LEAST_JUMP_TICKS: i64 = 90_000;
+pub const LEAST_HOLE: TimeDelta = TimeDelta::secs(1);
+pub const LEAST_JUMP_TICKS: i64 = 90_000;
 /// Video that was only held up has made up half of its delay within this many groups.
 const GROUPS_TO_CATCH_UP: usize = 30;
 /// Or its take has ended while it was still doing so, which shows within this many of the last.

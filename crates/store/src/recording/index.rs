@@ -15,7 +15,7 @@ use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 
 use super::folder::Folder;
 use super::folder_reader::Choice;
-use super::holes::{Pace, open_holes};
+use super::holes::{LEAST_JUMP_TICKS, Pace, open_holes};
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 
@@ -37,6 +37,28 @@ impl GroupId {
         let (take, came) = (slice.take, slice.part.came);
         let nth = last.filter(|it| (it.take, it.came) == (take, came)).map_or(0, |it| it.nth + 1);
         Self { take, came, nth }
+    }
+}
+
+/// Where a group's feed may have lost some pictures, and gone on before the next keyframe.
+#[derive(Clone, Copy, Debug)]
+pub struct Hole {
+    /// How many of the group's come before it.
+    pub pictures: usize,
+    /// From the keyframe to the last of those, and to the next if its timestamp shows the hole.
+    pub begins: TimeDelta,
+    pub ends: Option<TimeDelta>,
+}
+
+impl Hole {
+    /// At the first jump in these `times` of a group's pictures, or else after the pictures that came
+    /// `before_wait`.
+    fn among(times: &[MediaTime], before_wait: usize) -> Option<Self> {
+        let jump = times.windows(2).position(|it| it[1].ticks_after(it[0]) > LEAST_JUMP_TICKS);
+        let pictures = jump.map_or(before_wait, |it| it + 1);
+        let offset = |it: &MediaTime| TimeDelta::micros(it.ticks_after(times[0]) * 100 / 9);
+        let [begins, ends] = [times.get(..pictures)?.last()?, times.get(pictures)?].map(offset);
+        Some(Self { pictures, begins, ends: jump.map(|_| ends) })
     }
 }
 
@@ -74,6 +96,11 @@ pub struct Group {
     pub place: usize,
     /// When the longest wait for its next bytes began, and how long that was.
     pub longest_wait: (Instant, TimeDelta),
+    /// How many frames had come by then.
+    pub frames_before_wait: u32,
+    pub hole: Option<Hole>,
+    /// What follows its hole is left out.
+    pub is_cut: bool,
     /// Its pictures' timestamps jump, in it or at its end.
     pub has_jump: bool,
     /// Its take goes on with the next group, and no stretch of it is missing before that.
@@ -191,6 +218,9 @@ impl Group {
             sent_as: None,
             place: 0,
             longest_wait: (id.came, TimeDelta::ZERO),
+            frames_before_wait: 0,
+            hole: None,
+            is_cut: false,
             has_jump: false,
             is_closed: false,
             is_damaged: false,
@@ -260,7 +290,8 @@ impl Group {
 
     fn note_wait(&mut self, until: Instant) {
         if until - self.end > self.longest_wait.1 {
-            self.longest_wait = (self.end, until - self.end);
+            (self.longest_wait, self.frames_before_wait) =
+                ((self.end, until - self.end), self.frames);
         }
     }
 
@@ -293,6 +324,8 @@ fn end_group(
     digests: DigestReader,
 ) -> Option<()> {
     let group = group?;
+    group.hole = Hole::among(digests.times(), group.frames_before_wait as usize)
+        .filter(|_| group.is_saved());
     group.pictures = digests.finish();
     let opening = opening?;
     if group.is_saved() {

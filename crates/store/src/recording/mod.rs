@@ -4,9 +4,12 @@
 //! data folders → sources → Folders
 //! each folder: saved input and log → FolderReader → Slices → index → Groups
 //! all folders: Groups → join → Plan → Window → those Slices again → Writer → Destination
+//! all folders, and what was written → check
 //! ```
 
+mod check;
 mod converter;
+mod cuts;
 mod delays;
 mod destination;
 mod export;
@@ -20,6 +23,7 @@ mod join;
 mod lanes;
 mod loans;
 mod lone_sound;
+mod lost_runs;
 mod offsets;
 mod overlap;
 mod plan;
@@ -28,11 +32,13 @@ mod raw;
 mod resends;
 mod run_end;
 mod runs;
+mod saved_terms;
 mod sequels;
 mod slice;
 mod sound_joints;
 mod sources;
 mod spares;
+mod splices;
 mod story;
 mod survey;
 mod take_reader;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::log::Logs;
 use anyhow::Result;
 
+use super::cuts::cut_at_filled_holes;
 use super::delays::undo_delays;
 use super::folder::{Folder, Role};
 use super::folder_reader::{Choice, TRY_THE_LOG};
@@ -14,6 +15,7 @@ use super::join::{Joined, join};
 use super::loans::Loans;
 use super::resends::{date_as_made, date_by_copies, mark_undated, without_resends};
 use super::runs::loser;
+use super::saved_terms::SavedTerms;
 use super::sequels::{lend, loose_ends};
 use super::slice::Take;
 use super::story::keep_storyline;
@@ -33,6 +35,8 @@ pub struct Plan {
     pub notes: Vec<String>,
     /// The takes that have lost something for no known reason.
     pub short_takes: Vec<Take>,
+    /// The notes name pictures that were saved, and cannot be exported.
+    pub omits_pictures: bool,
 }
 
 impl Plan {
@@ -40,7 +44,8 @@ impl Plan {
     pub fn joined(folders: &mut [Folder], choice: Choice) -> Result<Self> {
         let plan = Self::of(folders, choice)?;
         let ends = loose_ends(&plan.lists);
-        if !lend(folders, &ends)? {
+        let (Choice::Input(input, _) | Choice::Rendition(input)) = choice;
+        if !lend(folders, input, &ends)? {
             return Ok(plan);
         }
         let mended = Self::of(folders, choice)?;
@@ -56,12 +61,16 @@ impl Plan {
     pub fn apart(folders: &[Folder], choice: Choice, logs: &mut Logs) -> Result<Self> {
         let mut plan = Self::default();
         let are_named = folders.iter().all(|it| it.has_input);
+        let is_lone = folders.iter().all(|it| it.path == folders[0].path)
+            && folders.len() > 1
+            && folders[0].has_input;
         for (nth, folder) in folders.iter().enumerate() {
             let mut unused = Logs::default();
             let logs =
                 if matches!(folder.role, Role::Loser { .. }) { &mut unused } else { &mut *logs };
             let (groups, own) = index(folder, nth, choice, logs)?;
             plan.short_takes.extend(own.short_takes);
+            plan.omits_pictures |= own.omits_pictures;
             let emptiness = (groups.is_empty() && are_named).then(|| "It has no video.".into());
             let losses = own
                 .notes
@@ -69,7 +78,8 @@ impl Plan {
                 .into_iter()
                 .chain(emptiness)
                 .filter(|_| folder.role == Role::Recording);
-            plan.notes.extend(losses.map(|loss| format!("{}: {loss}", folder.path.display())));
+            let name = if is_lone { String::new() } else { format!("{}: ", folder.path.display()) };
+            plan.notes.extend(losses.map(|loss| format!("{name}{loss}")));
             let mut groups = without_resends(groups);
             mark_undated(&mut groups);
             if folder.has_resends {
@@ -102,17 +112,17 @@ impl Plan {
         };
         untold.drain(..recorded).for_each(|it| plan.add_file(it));
         if let Some(Role::Filler { is_needed }) = folders.get(recorded).map(|it| it.role) {
-            // What is left of a term whose input is here is that input again, as through a ladder.
-            let is_saved = |group: &Group| {
-                let mut saved = folders.iter().flat_map(|it| &it.terms);
-                saved.any(|&it| Some(it) == group.sent_as)
-            };
             let rest = plan.fill(&story(&plan.lists[recorded..told]));
-            plan.notes.extend((is_needed && rest.iter().any(is_saved)).then(|| TRY_THE_LOG.into()));
-            let unsaved = without_copies(subset(&rest, |it| !is_saved(it)), &plan.files);
+            let saved = SavedTerms::new(folders, &plan.lists[recorded..told], &plan.files);
+            // The export has all else that the log has.
+            plan.notes.retain(|it| !it.ends_with(TRY_THE_LOG));
+            let has_more = (is_needed || plan.omits_pictures)
+                && rest.iter().any(|it| saved.were_remade_as(it));
+            plan.notes.extend(has_more.then(|| TRY_THE_LOG.into()));
+            let unsaved = without_copies(subset(&rest, |it| !saved.stand_for(it)), &plan.files);
             let rest = unsaved_runs::insert(&mut plan.files[0], &unsaved, &plan.lists[..recorded]);
             for groups in [rest].into_iter().chain(untold) {
-                plan.add_file(subset(&groups, |it| !is_saved(it)));
+                plan.add_file(subset(&groups, |it| !saved.stand_for(it)));
             }
         }
         for (nth, folder) in folders.iter().enumerate() {
@@ -124,6 +134,7 @@ impl Plan {
             plan.notes.push(format!("{}. {fate}.", loser(first, count)));
         }
         plan.files.retain(|it| !it.is_empty());
+        plan.files.iter_mut().for_each(|it| cut_at_filled_holes(it));
         Ok(plan)
     }
 
@@ -177,5 +188,34 @@ fn join_all(lists: &mut [Vec<Group>], folders: &[Folder]) -> Vec<Vec<Group>> {
             apart.into_iter().map(|it| without_copies(it, placed)).chain(joined.apart).collect();
         main = Some(joined.main);
     }
-    [main.unwrap_or_else(|| lists[0].clone())].into_iter().chain(apart).collect()
+    let mut files =
+        Vec::from_iter([main.unwrap_or_else(|| lists[0].clone())].into_iter().chain(apart));
+    // A later folder may have tied the first file to one that shared no keyframe with it.
+    while lists.len() > 2 && lists.iter().any(|it| join_again(&mut files, it)) {}
+    files
+}
+
+/// Offers the first of the `files` one folder's `groups` again. Returns whether it took any from the other files.
+fn join_again(files: &mut [Vec<Group>], groups: &[Group]) -> bool {
+    let [first, others @ ..] = files else { return false };
+    let name = |it: &Group| (it.folder, it.id);
+    let apart = BTreeSet::from_iter(others.iter().flatten().map(name));
+    if !groups.iter().any(|it| apart.contains(&name(it))) {
+        return false;
+    }
+    let Joined { main, apart: [displaced, _] } =
+        join([&mut first.clone(), &mut groups.to_vec()], 0);
+    let placed = BTreeSet::from_iter(main.iter().map(name));
+    // A folder is read once, so its own order must hold.
+    let own = main.iter().filter(|it| it.folder == groups[0].folder).map(name);
+    let is_in_order = own.eq(groups.iter().map(name).filter(|it| placed.contains(it)));
+    let main = [main];
+    if placed.is_disjoint(&apart) || !is_in_order || !without_copies(displaced, &main).is_empty() {
+        return false;
+    }
+    for file in others {
+        *file = without_copies(subset(file, |it| !placed.contains(&name(it))), &main);
+    }
+    [*first] = main;
+    true
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::log::input::{Content, InputFinding, Record, replay_input};
+use crate::log::input::{Content, InputFinding, Record};
 use anyhow::Result;
 use swarmcast_media::{Graft, graft};
 use swarmcast_proto::{Instant, TimeDelta};
@@ -14,9 +14,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::folder::Folder;
 use super::index::Group;
 use super::slice::Take;
-
-/// Bytes with fewer different values than this may be padding, which is alike everywhere.
-const LEAST_VALUES: usize = 128;
+use super::splices::LEAST_VALUES;
 
 /// The first group of each take that no other folder has, after the nearest end of another folder's take.
 pub fn loose_ends(lists: &[Vec<Group>]) -> Vec<[&Group; 2]> {
@@ -31,12 +29,12 @@ pub fn loose_ends(lists: &[Vec<Group>]) -> Vec<[&Group; 2]> {
 }
 
 /// Tries each of the `joints`, which are [`loose_ends`]. Returns whether any was mended.
-pub fn lend(folders: &mut [Folder], joints: &[[&Group; 2]]) -> Result<bool> {
+pub fn lend(folders: &mut [Folder], input: u8, joints: &[[&Group; 2]]) -> Result<bool> {
     let mut records = vec![[Vec::new(), Vec::new()]; joints.len()];
     for (nth, folder) in
         folders.iter().enumerate().filter(|it| it.1.has_input && !joints.is_empty())
     {
-        replay_input(&folder.path, |finding| -> Result<()> {
+        folder.replay(input, |finding| {
             let InputFinding::Intact(record) = finding else { return Ok(()) };
             let came = Instant::ZERO + TimeDelta::micros(record.time.as_micros() as i64);
             let is_of = |it: &Group| {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 
+use crate::log::Finding;
 use crate::log::input::{Content, InputFinding, SentAs, Session, replay_input, replay_reserves};
 use anyhow::Result;
 use swarmcast_proto::Epoch;
@@ -21,6 +22,10 @@ pub struct Survey {
     starts: BTreeMap<u64, BTreeSet<u8>>,
     /// The terms in which any of it was broadcast, each with the start that it came after.
     terms: BTreeMap<Epoch, (SentAs, u64)>,
+    /// Some of it is segments of HLS.
+    pub has_segments: bool,
+    /// Some of it could not be saved, or is damaged.
+    pub has_loss: bool,
 }
 
 impl Survey {
@@ -32,6 +37,7 @@ impl Survey {
                     let (session, end) = (record.session, record.end());
                     start = session.log_segment;
                     survey.layout.push(&record);
+                    survey.has_segments |= record.label().is_some();
                     survey.starts.entry(start).or_default().insert(session.input);
                     survey.ended.extend((record.content == Content::End).then_some(session.id));
                     let stretches = survey.sessions.entry(session.id).or_default();
@@ -41,7 +47,10 @@ impl Survey {
                     }
                 }
                 InputFinding::SentAs(sent) => _ = survey.terms.insert(sent.run, (sent, start)),
-                InputFinding::Unsaved(_) | InputFinding::Other(_) => {}
+                InputFinding::Unsaved(_) | InputFinding::Other(Finding::Flawed { .. }) => {
+                    survey.has_loss = true
+                }
+                InputFinding::Other(_) => {}
             }
             Ok(())
         };
@@ -70,7 +79,11 @@ impl Survey {
 
     /// Whether a session has a gap or stops before its end, as when its origin died or the copy was behind.
     pub fn may_lack_some(&self) -> bool {
-        self.sessions.iter().any(|(id, stretches)| stretches.len() > 1 || !self.ended.contains(id))
+        self.has_loss
+            || self
+                .sessions
+                .iter()
+                .any(|(id, stretches)| stretches.len() > 1 || !self.ended.contains(id))
     }
 
     /// Whether any of its sessions is of one feed with another session of `all`.

@@ -77,7 +77,7 @@ impl TakeReader {
         self.read(None, slices);
         self.omissions.extend(match &self.tracks.failure {
             Some(error) if error.downcast_ref() != Some(&InputError::NoStart) => {
-                Some(Omission { what: "a part".into(), why: Some(error.to_string()) })
+                Some(Omission { what: Omission::A_PART.into(), why: Some(error.to_string()) })
             }
             _ => self.tracks.reader.omission(),
         });

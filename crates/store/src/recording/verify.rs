@@ -1,13 +1,15 @@
 //! `swarmcast verify`.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use crate::log::input::{Cover, InputFinding, replay_input, replay_reserves};
+use crate::log::input::{Cover, InputFinding, Session, replay_input, replay_reserves};
 use crate::log::{Finding, Flaw, Generations, generation_folders, has_log, replay};
 use anyhow::{Result, ensure};
 use swarmcast_proto::{GenerationNumber, Lineage, MAX_RENDITIONS, Manifest, Stretch};
 
+use super::check::{jumps_in_input, jumps_in_log};
 use super::hls_input;
 use super::runs::{Runs, Sessions, deletion, loser, unsaved};
 use super::sources::inputs_in;
@@ -99,6 +101,9 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
     let mut runs = Runs::default();
     intact.iter().chain(&misnumbered).for_each(|it| runs.push(it));
     runs.describe().chain(describe_terms(&intact)).try_for_each(|it| writeln!(out, "{it}"))?;
+    for (rendition, jump) in jumps_in_log(&args.data, &stream)? {
+        writeln!(out, "Rendition {rendition}: {jump}")?;
+    }
     let bytes = megabytes(intact.iter().map(|it| u64::from(it.len)).sum());
     writeln!(out, "{} generations ({bytes}) are intact.", intact.len())?;
 
@@ -128,9 +133,11 @@ fn verify_input(
     out: &mut impl Write,
 ) -> Result<Vec<String>> {
     let (mut sessions, mut segments) = (Sessions::default(), hls_input::Index::default());
+    let mut on_air = BTreeSet::new();
     replay_input(data, |finding| -> Result<()> {
         match finding {
             InputFinding::Intact(record) => {
+                on_air.extend(Some(record.session.input).filter(|&it| it < Session::OFF_AIR));
                 sessions.push(&record);
                 segments.push(&record);
             }
@@ -154,6 +161,10 @@ fn verify_input(
         Ok(())
     })?;
     let mut sentences = Vec::from_iter(sessions.describe());
+    for input in on_air {
+        sentences
+            .extend(jumps_in_input(data, input)?.iter().map(|it| format!("Input {input}: {it}")));
+    }
     for (input, timeline) in segments.finish() {
         sentences
             .extend(hls_input::describe_jumps(&timeline).map(|it| format!("Input {input}: {it}")));

@@ -24,6 +24,8 @@ pub struct Account {
     pub notes: Notes,
     /// The takes that have lost something for no known reason.
     pub short_takes: Vec<Take>,
+    /// The notes name pictures that were saved, and cannot be exported.
+    pub omits_pictures: bool,
     /// For each take of HLS, the dates of the segments before which some may be missing.
     pub hls_holes: BTreeMap<Take, Vec<Instant>>,
 }
@@ -60,6 +62,8 @@ pub fn read(
         notes.losses.insert(TRY_THE_INPUT.into());
     }
     let mut short_takes = Vec::new();
+    let omits_pictures =
+        notes.has_unusable_input || reader.omissions.iter().any(|it| it.1.has_pictures());
     for ((take, began), omission) in reader.omissions {
         let began = UNIX_EPOCH + Duration::from_micros((began - Instant::ZERO).as_micros() as u64);
         let began = humantime::format_rfc3339_seconds(began);
@@ -75,7 +79,7 @@ pub fn read(
             .extend((omission.why.as_deref() == Some(NOT_COPIED)).then(|| TRY_THE_LOG.into()));
         short_takes.extend(omission.why.is_none().then_some(take));
     }
-    Ok(Account { notes, short_takes, hls_holes: reader.hls_holes })
+    Ok(Account { notes, short_takes, omits_pictures, hls_holes: reader.hls_holes })
 }
 
 struct VideoReader<'a, V> {

@@ -5,10 +5,11 @@ use std::sync::mpsc::{self, SendError, SyncSender};
 use std::thread;
 
 use anyhow::{Result, ensure};
-use swarmcast_media::{Container, Exported, Format, InputExporter, Joint, Part};
+use swarmcast_media::{Container, Exported, Format, InputExporter, Joint, Part, keep_pictures};
 
+use super::check::Check;
 use super::destination::Destination;
-use super::folder::Folder;
+use super::folder::{Folder, Role};
 use super::folder_reader::Choice;
 use super::index::{Group, GroupId};
 use super::lone_sound::LoneSound;
@@ -22,6 +23,8 @@ const QUEUE: usize = 64;
 
 pub struct Writer {
     pub destination: Destination,
+    /// It is shown all that is written.
+    pub check: Option<Check>,
     format: Format,
     exporter: InputExporter,
     take: Option<Take>,
@@ -36,6 +39,7 @@ impl Writer {
     pub fn new(destination: Destination, format: Format, choice: Choice) -> Self {
         Self {
             destination,
+            check: None,
             format,
             exporter: InputExporter::new(format),
             take: None,
@@ -85,7 +89,13 @@ impl Writer {
         let exported = step(&mut self.exporter);
         self.has_ts |= exported.iter().any(|it| it.begins_file == Some(Container::Ts));
         self.is_empty &= exported.is_empty();
-        exported.iter().try_for_each(|it| self.destination.write(it))
+        for exported in exported {
+            self.destination.write(&exported)?;
+            if let Some(check) = &mut self.check {
+                check.push(exported);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -112,9 +122,13 @@ pub fn write_file(
             if group.is_first && writer.take.take_if(|it| *it == group.id.take).is_some() {
                 lead = None;
             }
+            if let Some(check) = &mut writer.check {
+                let near = &plan[place.saturating_sub(1)..plan.len().min(place + 2)];
+                check.is_at_named_break = near.windows(2).any(|it| !it[0].runs_into(&it[1]));
+            }
             let (mut is_found, mut held) = (false, Vec::<Part>::new());
             while let Some((_, slice)) = queues[group.folder].next_if(|it| it.0 == place) {
-                match joints.contains_key(&place) {
+                match group.is_cut || joints.contains_key(&place) {
                     // A generation may end within a chunk.
                     true => match held.last_mut().filter(|_| !group.is_saved()) {
                         Some(part) => part.bytes.extend(slice.part.bytes),
@@ -125,8 +139,12 @@ pub fn write_file(
                 is_found = true;
             }
             joints.get(&place).into_iter().for_each(|it| it.mend(&mut held));
+            if group.is_cut {
+                keep_pictures(&mut held, group.pictures.len());
+            }
             held.into_iter().try_for_each(|it| writer.push(Slice::new(group.id.take, it), lead))?;
-            is_whole &= is_found;
+            // A full disk keeps only the newest of the log, whose loss must not cost the saved input its export.
+            is_whole &= is_found || matches!(folders[group.folder].role, Role::Filler { .. });
         }
         drop(queues);
         readers.into_iter().try_for_each(|it| it.join().expect("it does not panic"))?;
