@@ -254,7 +254,15 @@ impl HlsAdmission {
         let is_for_replay = is_after_end && stage == PlayerStage::Joining;
         let replay = if is_for_replay { self.0.lock().replay.clone() } else { self.replay() };
         if let Some(replay) = replay.or_else(|| self.window_of(session)) {
-            return Ok(ask_replay(replay, &request).await?);
+            return match ask_replay(replay.clone(), &request).await {
+                // The other origin has what this one has yet to copy, and an edge asks it only after a 404.
+                Err(PlayerRefusal::OffAir)
+                    if stage == PlayerStage::Joining && replay.is_behind() =>
+                {
+                    Err(Refusal::NOT_FOUND)
+                }
+                answer => Ok(answer?),
+            };
         }
         let ask_role = || once_counted(PlayerRefusal::Uncounted, || self.ask_role(request.clone()));
         for _ in 0..if is_at_tracker || stage == PlayerStage::Joining { 0 } else { RETRIES.0 } {

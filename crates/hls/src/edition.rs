@@ -21,6 +21,8 @@ pub(super) enum Opening {
     AfterJump,
     /// With the past.
     Past,
+    /// At the start of a replay that is known to lack some of the match. It is given no end, so players ask again.
+    Incomplete,
 }
 
 /// Whether a playlist of this `edition` may have a past.

@@ -36,6 +36,8 @@ pub(super) struct Form {
     pub fillers: u32,
     /// Its players have had numbers that the timeline's do not follow.
     pub follows_jump: bool,
+    /// See [`Opening::Incomplete`](crate::edition::Opening::Incomplete).
+    pub is_incomplete: bool,
 }
 
 impl Form {
@@ -51,7 +53,8 @@ impl Form {
 
     fn head(&self, number: u64, breaks: u64) -> MediaPlaylist {
         let target = Duration::from_secs(TARGETS[self.target]);
-        MediaPlaylist::new(Head { target, number, breaks, ..Head::default() })
+        let start = self.is_incomplete.then_some(Duration::ZERO);
+        MediaPlaylist::new(Head { target, number, breaks, start, ..Head::default() })
     }
 
     fn date(&self, date: Duration) -> Option<SystemTime> {
@@ -169,7 +172,7 @@ pub(super) fn write(timeline: &Timeline, secret: &Secret, form: Form) -> Option<
         }
         fillers.for_each(|_| playlist.gap(Duration::ZERO, form.empty_segment(1)));
     }
-    Some(playlist.finish(is_ended))
+    Some(playlist.finish(is_ended && !form.is_incomplete))
 }
 
 /// A playlist of so many empty segments, which end at the `jump`. A player that has lost its place seeks

@@ -58,6 +58,8 @@ type Variant = (File, Look, Opening);
 pub(super) struct Playlists {
     pub listings: Listings,
     replays: Stories,
+    /// Apart from those, so that none that was made of a part is given as the whole.
+    incomplete_replays: Stories,
     pasts: Stories,
     written: Mutex<BTreeMap<Variant, (Version, Playlist)>>,
 }
@@ -98,11 +100,15 @@ impl Playlists {
         match (wish.file, replay) {
             (File::Master { .. } | File::Playlist { is_replay: true, .. }, Some(rewind)) => {
                 // A player fetches a finished playlist only once, so it must not be given a part.
-                (rewind.archive().past() != Past::Behind).then_some(()).ok_or(Wait::Behind)?;
-                let story = self.replays.current(None, listing.clone(), rewind.archive());
+                let (opening, stories) = match rewind.archive().past() {
+                    Past::Behind => return Err(Wait::Behind),
+                    Past::Short => (Opening::Incomplete, &self.incomplete_replays),
+                    Past::Whole | Past::Partial => (Opening::Live, &self.replays),
+                };
+                let story = stories.current(None, listing.clone(), rewind.archive());
                 let story = story.await.ok_or(Wait::Busy)?;
-                self.keep(wish, Opening::Live, (Default::default(), story.revision, 0), || {
-                    write(&story.index, state, wish, Opening::Live, Default::default())
+                self.keep(wish, opening, (Default::default(), story.revision, 0), || {
+                    write(&story.index, state, wish, opening, Default::default())
                 })
             }
             (File::Playlist { is_replay: true, .. } | File::Segment { .. }, _) => {
@@ -302,6 +308,7 @@ fn form_of(index: &Index, state: &State, wish: Wish, opening: Opening) -> Option
         look: wish.look,
         fillers: 0,
         follows_jump: opening == Opening::AfterJump,
+        is_incomplete: opening == Opening::Incomplete,
     })
 }
 

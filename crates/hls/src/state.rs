@@ -77,7 +77,7 @@ impl State {
         match self.archive().past() {
             Past::Whole => false,
             Past::Behind => true,
-            Past::Partial => clock::now() - self.opened < MEETING_TIME,
+            Past::Partial | Past::Short => clock::now() - self.opened < MEETING_TIME,
         }
     }
 

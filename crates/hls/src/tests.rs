@@ -77,7 +77,17 @@ impl Log {
         let track = Track { rendition, content: Content::Muxed, silence: Default::default() };
         let (window, is_replay, is_paid) = (self.window, false, false);
         let (look, fillers) = (Look::Plain, 0);
-        let form = Form { track, target, window, is_replay, is_paid, look, fillers, follows_jump };
+        let form = Form {
+            track,
+            target,
+            window,
+            is_replay,
+            is_paid,
+            look,
+            fillers,
+            follows_jump,
+            is_incomplete: false,
+        };
         playlist::write(timeline, &Secret::default(), form).unwrap_or_default()
     }
 
@@ -85,6 +95,7 @@ impl Log {
     fn filled(&self, target: usize, date: Duration) -> String {
         let index = self.index();
         let form = Form {
+            is_incomplete: false,
             track: MUXED,
             target,
             window: self.window,
@@ -241,8 +252,17 @@ fn after_a_break_vlcs_playlist_goes_on_with_two_segments_and_takes_none_back() {
         let listed = |log: &Log, look| {
             let (window, is_replay, is_paid, follows_jump) = (log.window, false, false, false);
             let (track, target, fillers) = (MUXED, 0, 0);
-            let form =
-                Form { track, target, window, is_replay, is_paid, look, fillers, follows_jump };
+            let form = Form {
+                track,
+                target,
+                window,
+                is_replay,
+                is_paid,
+                look,
+                fillers,
+                follows_jump,
+                is_incomplete: false,
+            };
             segments(&playlist::write(&log.index().timelines[0], &Secret::default(), form).unwrap())
         };
         let mut lengths = vec![listed(&log, Look::Cushioned).values().map(|it| it.1).sum::<f64>()];

@@ -76,6 +76,16 @@ fn record_in_step(rig: &Rig, input: &[u8], first: usize) {
 
 #[test]
 fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
+    spares_the_log_of_damaged_input(record_in_step);
+}
+
+#[test]
+fn nor_is_it_for_a_pipe_with_no_pacing() {
+    spares_the_log_of_damaged_input(|rig, input, _| drop(record(rig, input, "")));
+}
+
+/// The second run is recorded by `record_more`, whose log begins at the segment that it is given.
+fn spares_the_log_of_damaged_input(record_more: fn(&Rig, &[u8], usize)) {
     on_small_disk(|rig| {
         let clip = clip(4);
         let half = clip.repeat(10_000_000 / clip.len());
@@ -87,7 +97,7 @@ fn the_log_is_not_trimmed_where_the_saved_input_has_been_damaged() {
         bytes[1_000] ^= 1;
         fs::write(&damaged, bytes).unwrap();
         fs::File::open(&damaged).unwrap().set_modified(written).unwrap();
-        record_in_step(rig, &half, log.len());
+        record_more(rig, &half, log.len());
         assert!(!next.exists(), "nothing was trimmed");
         assert!(log.iter().all(|it| it.exists()));
         assert!(rig.output_of("export data --rendition 0").starts_with(&clip[..100_000]));

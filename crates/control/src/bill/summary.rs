@@ -285,7 +285,8 @@ impl Tally {
 
     pub fn add(&mut self, snapshot: &Snapshot, elapsed: TimeDelta) {
         let elapsed = elapsed.min(LONGEST_READING);
-        let counts = [snapshot.stats.published, snapshot.sent];
+        // A match may be ended a day after its last video, and was not on air until then.
+        let counts = [snapshot.stats.published - snapshot.stats.bare_ends, snapshot.sent];
         let before = std::mem::replace(&mut self.counts, counts);
         let [published, sent_bytes] = [0, 1].map(|nth| counts[nth].saturating_sub(before[nth]));
         let fetched = self.fetched.raise_to(snapshot.edge_leases.usage);

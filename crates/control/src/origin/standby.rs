@@ -85,13 +85,13 @@ pub fn read(snapshot: &Snapshot, reading: &mut Reading) {
             snapshot.stats.false_takeovers as f64,
         ),
     ]);
-    reading.warnings.extend(copy.lacks_room.then(|| {
-        Warning {
+    let is_stuck = !copy.is_level && (copy.other_lacks_room || !copy.is_levelling);
+    reading.warnings.extend((copy.lacks_room || (is_heard && is_stuck)).then(|| Warning {
         code: "not_copied",
-        text: "What only the other origin has recorded is not being copied here, because the disk \
-               for --data is nearly full or is failing."
-            .into(),
-    }
+        text: format!(
+            "The two origins' recordings are not being copied, because {}.",
+            copy.obstacle()
+        ),
     }));
     let of_edge = match kept_of_edge.as_kbps() {
         0 => String::new(),

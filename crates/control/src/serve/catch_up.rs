@@ -35,6 +35,10 @@ impl CatchUps {
         self.chosen.contains_key(id)
     }
 
+    pub fn chosen(&self) -> impl Iterator<Item = &StreamId> {
+        self.chosen.keys()
+    }
+
     pub fn is_resting(&self, id: &StreamId) -> bool {
         self.resting.contains_key(id)
     }

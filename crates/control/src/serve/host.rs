@@ -14,7 +14,7 @@ use swarmcast_proto::{StreamUrl, TicketPolicy};
 use swarmcast_server::gateway::{Gateway, Hls, HlsAuthority, Objects, Page, Site};
 use swarmcast_server::{CatchUpServer, Change, EncoderDirectory, Encoders, SharedBudget};
 use swarmcast_store::key_file;
-use swarmcast_store::log::{DataFolder, PastWatch, create_durably};
+use swarmcast_store::log::{DataFolder, create_durably};
 
 use super::Args;
 use super::catalogue::{Record, StreamId};
@@ -182,12 +182,7 @@ impl Host {
     }
 
     /// Has a thread level the folder of a stream that is over with the other server's, until it is stopped.
-    pub fn start_catch_up(
-        &self,
-        id: &StreamId,
-        past: PastWatch,
-        report: Arc<Mutex<Report>>,
-    ) -> Result<Running> {
+    pub fn start_catch_up(&self, id: &StreamId, report: Arc<Mutex<Report>>) -> Result<Running> {
         let (key, folder) = (self.secret.stream_key(id), self.store.folder_of(id));
         let mut socket = self.port.lock().share(StreamTag::of(&key.stream()), 0)?;
         let (waker, (orders, to_obey)) = (socket.beneath().waker(), mpsc::channel());
@@ -197,7 +192,7 @@ impl Host {
             let log = origin::open_log(&args.server, DataFolder::lock(&folder)?, &key)?;
             let found = args.server.standby.find(socket.beneath().local_addr()?);
             let partner = found.expect("only one of a pair catches up").0.address;
-            let mut server = CatchUpServer::new((log, past), &key, (socket, partner), &budget)?;
+            let mut server = CatchUpServer::new(log, &key, (socket, partner), &budget)?;
             let mut sent = 0;
             while !to_obey.try_iter().any(|it| matches!(it, Order::Stop)) {
                 let (copy, mut report) = (server.turn()?, report.lock());

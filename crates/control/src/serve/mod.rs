@@ -19,6 +19,7 @@ mod folders;
 mod host;
 mod inputs;
 mod keys;
+mod levelling;
 #[cfg(test)]
 mod model;
 mod overview;
@@ -29,6 +30,7 @@ mod requests;
 mod reservations;
 mod room;
 mod settings;
+mod shelved;
 mod state;
 mod store;
 mod streams;
@@ -118,8 +120,11 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) ->
     let mut turn = || {
         let mut streams = streams.lock();
         if let Some(pair) = &api.pair {
+            pair.set_copies(streams.copy_news());
             pair.set_wanted(streams.wanted());
-            streams.run(&pair.other().wanted);
+            let other = pair.other();
+            streams.run(&other.wanted);
+            streams.hear_of_copies(other.copies);
             streams.hears_partner = pair.is_heard();
         }
         streams.update()?;

@@ -69,6 +69,10 @@ pub fn reading(streams: &Streams) -> Reading {
             sum("edge_bytes_per_second", "An estimate of what they draw, old video included"),
         ]);
     }
+    figures.extend(streams.are_folders_level().map(|is_level| {
+        let help = "1 if each server has every recording that the other has";
+        Figure::new("folders_level", help, f64::from(u8::from(is_level)))
+    }));
     let summaries = Vec::from_iter(streams.listed().map(|(_, it)| it.summary()));
     figures.extend(Summary::figures_of_all(&summaries, prices));
     // Much of a booking is not sent in a quiet passage, so the traffic alone would not show this.
@@ -78,7 +82,9 @@ pub fn reading(streams: &Streams) -> Reading {
         text: "The matches have booked all of the cap, and viewers are waiting. Raise --cap."
             .into(),
     });
-    let warnings = Vec::from_iter(streams.warning().into_iter().chain(cap_booked));
+    let warnings = Vec::from_iter(
+        [streams.warning(), streams.copy_warning(), cap_booked].into_iter().flatten(),
+    );
     Reading {
         state: "serving",
         ready: true,

@@ -19,6 +19,7 @@ use super::catalogue::Catalogue;
 use super::challenge::{Challenge, Challenger};
 use super::inputs::Inlet;
 use super::reservations::{Reservation, Reservations, Standing};
+use super::shelved::CopyNews;
 use super::store::Store;
 use crate::directory::Line;
 use crate::survivor::SurvivorCopy;
@@ -38,6 +39,8 @@ struct Message {
     catalogue: Option<Catalogue>,
     /// The streams that have encoders or viewers, which the receiver should have running too.
     wanted: BTreeSet<String>,
+    #[serde(default)]
+    copies: CopyNews,
     inlets: Vec<Inlet>,
     /// The names under which the sender may be about to add a stream.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -54,6 +57,7 @@ struct Message {
 pub struct Other {
     heard: Option<Instant>,
     pub wanted: BTreeSet<String>,
+    pub copies: CopyNews,
     pub inlets: Vec<Inlet>,
     /// Why the last call to it failed, if it did.
     fault: Option<String>,
@@ -85,6 +89,7 @@ pub struct Pair {
     adding: Reservations,
     inlets: Vec<Inlet>,
     wanted: Mutex<BTreeSet<String>>,
+    copies: Mutex<CopyNews>,
     has_news: Condvar,
     other: Mutex<Other>,
     survivor: Mutex<SurvivorCopy<Catalogue>>,
@@ -113,6 +118,7 @@ impl Pair {
             adding,
             inlets,
             wanted,
+            copies: Mutex::default(),
             has_news,
             other,
             survivor: survivor.into(),
@@ -247,6 +253,10 @@ impl Pair {
         self.has_news.notify_one();
     }
 
+    pub fn set_copies(&self, news: CopyNews) {
+        *self.copies.lock() = news;
+    }
+
     pub fn other(&self) -> Other {
         self.other.lock().clone()
     }
@@ -288,6 +298,7 @@ impl Pair {
         other.away_since = outcome.is_err().then(|| other.away_since.unwrap_or_else(clock::now));
         if outcome.is_err() {
             other.wanted.clear();
+            other.copies.wanted.clear();
         }
         outcome.ok()
     }
@@ -352,6 +363,7 @@ impl Pair {
             digest,
             catalogue,
             wanted: self.wanted.lock().clone(),
+            copies: self.copies.lock().clone(),
             inlets: self.inlets.clone(),
         }
     }
@@ -361,7 +373,10 @@ impl Pair {
     }
 
     /// Takes a fresh message. Returns whether our disk now has all that our memory had.
-    fn take_in(&self, Message { digest, catalogue, wanted, inlets, .. }: Message) -> Result<bool> {
+    fn take_in(
+        &self,
+        Message { digest, catalogue, wanted, copies, inlets, .. }: Message,
+    ) -> Result<bool> {
         catalogue.map_or(Ok(()), |it| self.store.merge(it))?;
         // Our memory may have what neither disk has, and is about to be cleared.
         let is_in_doubt = !self.has_caught_up() && matches!(self.recall()?, Memory::InDoubt(_));
@@ -375,7 +390,8 @@ impl Pair {
         survivor.clear()?;
         let mut other = self.other.lock();
         let fault = other.fault.take();
-        *other = Other { heard: Some(clock::now()), wanted, inlets, fault, away_since: None };
+        *other =
+            Other { heard: Some(clock::now()), wanted, copies, inlets, fault, away_since: None };
         Ok(true)
     }
 }

@@ -9,6 +9,7 @@ use swarmcast_store::log::create_durably;
 
 use super::catalogue::{Catalogue, Stage, StreamId};
 use crate::bill::Parts;
+use crate::bill::summary::Summary;
 
 const FOLDER: &str = "bills";
 
@@ -39,12 +40,26 @@ fn save(data: &Path, id: &StreamId, bill: &Parts) -> io::Result<()> {
     durable::replace(&path_of(data, id), &serde_json::to_vec(bill)?, Readers::Anyone)
 }
 
+/// Adds the `other` server's bill of a removed stream to our `own`.
+pub fn add((data, id): (&Path, &StreamId), own: &mut Parts, other: &Parts) -> io::Result<()> {
+    let mut both = own.clone();
+    both.merge(other, Summary::latest);
+    if both != *own {
+        save(data, id, &both)?;
+        *own = both;
+    }
+    Ok(())
+}
+
+pub fn load(data: &Path, id: &StreamId) -> Result<Option<Parts>> {
+    Ok(durable::load(&path_of(data, id), |bytes| serde_json::from_slice(bytes).ok())?)
+}
+
 /// Those of the streams in the `list` that have been removed, and whose recordings have not been deleted.
 pub fn all_in<'a>(data: &Path, list: &'a Catalogue) -> Result<Vec<(&'a StreamId, Parts)>> {
     let mut bills = Vec::new();
     for (id, _) in list.streams.iter().filter(|(_, it)| it.stage == Stage::Removed) {
-        let bill = durable::load(&path_of(data, id), |bytes| serde_json::from_slice(bytes).ok())?;
-        bills.extend(bill.map(|it| (id, it)));
+        bills.extend(load(data, id)?.map(|it| (id, it)));
     }
     Ok(bills)
 }

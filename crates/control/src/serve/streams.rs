@@ -20,7 +20,9 @@ use super::catalogue::{Catalogue, Record, Stage, StreamId};
 use super::catch_up::{CatchUps, Unlevel};
 use super::deletions::Deletions;
 use super::host::{Host, Running};
+use super::levelling::Levelling;
 use super::pages;
+use super::shelved::{CopyNews, Shelved};
 use super::state::State;
 use super::worker::{Changes, Order, Report};
 use crate::bill::summary::Summary;
@@ -35,11 +37,17 @@ const RETRY_INTERVAL: TimeDelta = TimeDelta::secs(5);
 const SAVE_INTERVAL: TimeDelta = TimeDelta::secs(15);
 /// The same while a match that is over still runs for its last viewers, since its summary looks final.
 const ENDING_SAVE_INTERVAL: TimeDelta = TimeDelta::secs(1);
-/// A copy goes on for this long after it was last wanted, so that both servers learn that it is done.
-const CATCH_UP_LINGER: TimeDelta = TimeDelta::secs(2);
 /// The file descriptors of a stream that is idle, and with room to spare those of one that runs.
 const IDLE_DESCRIPTORS: usize = 2;
 const RUNNING_DESCRIPTORS: usize = 24;
+
+/// How the other server stands, for one stream's copy.
+#[derive(Clone, Copy)]
+struct Partner {
+    is_heard: bool,
+    /// The copy's last turn was in vain.
+    is_resting: bool,
+}
 
 /// One stream that has not been removed, or whose thread has yet to end.
 pub struct Stream {
@@ -47,12 +55,10 @@ pub struct Stream {
     pub record: Record,
     site: Site,
     running: Option<Running>,
-    /// Once it is over: the thread that copies its folder, and when either server last wanted that.
-    catch_up: Option<Running>,
-    catch_up_wanted: Instant,
-    /// Its folder has been level with the other server's, and nothing has been recorded since.
-    is_level: bool,
-    /// A viewer has asked for its old video since then.
+    levelling: Levelling,
+    /// What its site was last told of that, while no origin runs to tell it.
+    told_past: Option<Past>,
+    /// A viewer has asked for its old video since it was last level.
     is_asked: bool,
     report: Arc<Mutex<Report>>,
     /// Why it last failed, and when.
@@ -114,32 +120,42 @@ impl Stream {
     /// Has it run, or else copy its folder, for a while.
     fn want(&mut self) {
         self.order(Order::Run);
-        self.catch_up_wanted = clock::now();
+        self.levelling.want();
     }
 
-    fn tend_catch_up(&mut self, host: &Host, id: &StreamId) {
-        let Report { copy, is_live, .. } = *self.report.lock();
-        self.is_level = copy.is_level || (self.is_level && !is_live);
-        self.is_asked = !self.is_level && (self.is_asked || self.past().take_asked());
-        let mut outcome = self.catch_up.take_if(|it| it.is_finished()).map(Running::join);
-        if outcome.is_some() {
-            self.report.lock().copy = Default::default();
+    fn tend_copy(&mut self, host: &Host, id: &StreamId, partner: Partner) {
+        let Some(side) = host.args.server.standby.side() else { return };
+        let (Report { copy, is_live, .. }, is_running) = {
+            let report = self.report.lock();
+            (Report { reading: None, ..*report }, report.reading.is_some())
+        };
+        if is_live {
+            self.levelling.doubt();
         }
-        let is_wanted = clock::now() - self.catch_up_wanted < CATCH_UP_LINGER
-            && self.record.stage == Stage::Over
-            && self.running.is_none()
-            && self.fault().is_none();
-        match &self.catch_up {
-            Some(running) if !is_wanted => running.order(Order::Stop),
-            None if is_wanted && outcome.is_none() => {
-                let started = host.start_catch_up(id, self.past().clone(), self.report.clone());
-                outcome = Some(started.map(|it| self.catch_up = Some(it)));
+        let (bill, is_over) = (self.record.bill(), self.record.stage == Stage::Over);
+        self.levelling.update(copy, bill.total().last_on_air, partner.is_resting);
+        self.is_asked = !self.levelling.is_level() && (self.is_asked || self.past().take_asked());
+        let may_run = is_over && self.running.is_none() && self.fault().is_none();
+        if let Err(error) = self.levelling.tend((host, id), &self.report, may_run) {
+            self.fail(id, &error);
+        }
+        let other = bill.share_of(Some(1 - side)).last_on_air;
+        let outlasting = self.levelling.outlasting(other, partner.is_heard);
+        self.past().set_outlasting(outlasting.filter(|_| is_over && bill.total().has_begun()));
+        let is_unanswered = !partner.is_heard || partner.is_resting || !bill.total().has_begun();
+        let past = self.levelling.past(partner.is_heard).filter(|_| !is_running);
+        match (past, std::mem::replace(&mut self.told_past, past)) {
+            (Some(past), told) if told != Some(past) => self.past().set(past),
+            (None, _) if !is_running && is_unanswered && self.past().peek() == Past::Behind => {
+                self.past().set(Past::Partial)
             }
             _ => {}
         }
-        if let Some(Err(error)) = outcome {
-            self.fail(id, &error.context("its folder cannot be copied"));
-        }
+    }
+
+    /// Whether it has had video, and its folder is not known to be level with the other server's.
+    fn is_unlevel(&self) -> bool {
+        !self.levelling.is_level() && self.summary().has_begun()
     }
 
     fn order(&self, order: Order) {
@@ -164,6 +180,7 @@ impl Stream {
         if self.record.stage == Stage::Open && record.stage > Stage::Open {
             host.encoders.remove(&id.name);
             self.order(Order::End);
+            self.levelling.on_end();
             self.shown = None;
             tracing::info!("{}: It is over.", record.label(id));
         }
@@ -190,11 +207,12 @@ impl Stream {
         self.replay_bill = IdleBill::default();
         (self.site, self.shown) = (host.site_of(id, &self.record.settings), None);
         self.past().set(past);
+        self.told_past = None;
         self.rewind().zip(old).inspect(|(new, old)| new.take_ticket_count(old));
     }
 
     /// Collects a thread that has ended, and starts one if it should have one. Returns whether one had ended.
-    fn tend(&mut self, host: &Host, id: &StreamId, changes: &Changes) -> bool {
+    fn tend(&mut self, host: &Host, id: &StreamId, changes: &Changes, partner: Partner) -> bool {
         if self.record.stage == Stage::Open
             && let Some(folder) = self.running.as_mut().and_then(Running::take_lost_folder)
         {
@@ -207,7 +225,8 @@ impl Stream {
         }
         let outcome = self.running.take_if(|it| it.is_finished()).map(Running::join);
         if let Some(outcome) = &outcome {
-            (*self.report.lock(), self.is_level) = (Report::default(), false);
+            *self.report.lock() = Report::default();
+            self.levelling.doubt();
             self.renew_site(host, id);
             outcome.as_ref().err().inspect(|error| self.fail(id, error));
         }
@@ -233,7 +252,7 @@ impl Stream {
         if hls.is_some_and(|it| it.take_want()) {
             self.order(Order::Run);
         }
-        self.tend_catch_up(host, id);
+        self.tend_copy(host, id, partner);
         let mut step = self.replay_bill.tally.step(self.rewind().map(Rewind::stats));
         step.sent_bytes += std::mem::take(&mut self.report.lock().unbilled_bytes);
         match &self.running {
@@ -304,7 +323,12 @@ pub struct Streams {
     /// The streams of which only a status is served.
     removed: BTreeSet<StreamId>,
     deletions: Deletions,
+    /// Those of them whose recordings are kept, if there is another server.
+    shelved: BTreeMap<StreamId, Shelved>,
     catch_ups: CatchUps,
+    /// What tells this start from any other, and what the other server last said of the copying.
+    run: u64,
+    others_copies: CopyNews,
     front_page: String,
     saved: Instant,
     pub hears_partner: bool,
@@ -316,7 +340,10 @@ impl Streams {
         let (all, followed, changes, removed, front_page) = Default::default();
         Self {
             deletions: Deletions::start(host.store.clone(), host.secret, host.side()),
+            shelved: BTreeMap::new(),
             catch_ups: CatchUps::default(),
+            run: clock::wall().as_nanos() as u64,
+            others_copies: CopyNews::default(),
             host,
             all,
             followed,
@@ -350,10 +377,12 @@ impl Streams {
         if has_changed {
             catalogue.streams.iter().try_for_each(|(id, record)| self.follow(id, record))?;
         }
-        let Self { host, all, changes, hears_partner, .. } = self;
+        let Self { host, all, changes, hears_partner, catch_ups, .. } = self;
         let (mut must_save, mut has_new_site) = (false, false);
         for (id, stream) in all.iter_mut() {
-            must_save |= stream.tend(host, id, changes);
+            let partner =
+                Partner { is_heard: *hears_partner, is_resting: catch_ups.is_resting(id) };
+            must_save |= stream.tend(host, id, changes, partner);
             let saved = &catalogue.streams[id];
             must_save |= saved.stage == Stage::Open
                 && stream.summary().has_begun()
@@ -364,10 +393,14 @@ impl Streams {
         }
         let count = all.len();
         all.retain(|_, it| {
-            it.record.stage < Stage::Removed || it.running.is_some() || it.catch_up.is_some()
+            it.record.stage < Stage::Removed || it.running.is_some() || it.levelling.has_thread()
         });
         // A removed stream goes only once its threads have ended, which may be long after its record changed.
         let has_changed = has_changed || all.len() < count;
+        if has_changed {
+            self.shelve(&catalogue);
+        }
+        let has_changed = self.tend_shelved(&catalogue) || has_changed;
         self.catch_up();
         if has_changed || must_save {
             self.delete_recordings(&catalogue);
@@ -388,33 +421,117 @@ impl Streams {
         Ok(self.show_front_page()?)
     }
 
-    /// Takes turns at the folders that may not be level with the other server's.
-    fn catch_up(&mut self) {
-        let unlevel = self.all.iter().filter(|(_, it)| {
-            self.hears_partner
-                && !it.is_level
-                && it.record.stage < Stage::Removed
-                && it.summary().has_begun()
-        });
-        let unlevel = unlevel.map(|(id, it)| Unlevel {
-            id,
-            copy: it.report.lock().copy,
-            is_asked: it.is_asked,
-        });
-        self.catch_ups.update(clock::now(), &Vec::from_iter(unlevel));
-        for (id, stream) in &mut self.all {
-            if self.catch_ups.is_chosen(id) {
-                stream.want();
-            } else if stream.past().peek() == Past::Behind
-                && stream.catch_up.is_none()
-                && stream.report.lock().reading.is_none()
-                && (!self.hears_partner
-                    || self.catch_ups.is_resting(id)
-                    || !stream.summary().has_begun())
+    /// Keeps an eye on the recordings of those that have just been removed.
+    fn shelve(&mut self, catalogue: &Catalogue) {
+        for (id, record) in &catalogue.streams {
+            if record.stage == Stage::Removed
+                && self.is_paired()
+                && !self.all.contains_key(id)
+                && !self.removed.contains(id)
             {
-                stream.past().set(Past::Partial);
+                self.shelved.extend(Shelved::find(&self.host, id).map(|it| (id.clone(), it)));
             }
         }
+    }
+
+    /// Returns whether one that is to be deleted has been let go of.
+    fn tend_shelved(&mut self, catalogue: &Catalogue) -> bool {
+        let Self { host, shelved, others_copies: other, .. } = self;
+        let is_kept =
+            |id: &_| catalogue.streams.get(id).is_some_and(|it| it.stage == Stage::Removed);
+        for id in other.wanted.iter().filter(|&id| is_kept(id) && !self.all.contains_key(id)) {
+            shelved.entry(id.clone()).or_insert_with(|| Shelved::new(host, id)).levelling.want();
+        }
+        for (id, it) in shelved.iter_mut() {
+            let copy = it.report.lock().copy;
+            it.levelling.update(copy, None, self.catch_ups.is_resting(id));
+            it.tend(host, id, other.particulars.get(id), is_kept(id));
+        }
+        let count = shelved.len();
+        shelved.retain(|id, it| is_kept(id) || it.levelling.has_thread());
+        shelved.len() < count
+    }
+
+    /// The matches whose folders are not known to be level with the other server's, the listed ones first.
+    fn unlevel(&self) -> impl Iterator<Item = (&StreamId, &Mutex<Report>, bool)> {
+        let listed = self.all.iter().filter(|(_, it)| it.is_unlevel());
+        let shelved = self.shelved.iter().filter(|(_, it)| !it.is_level());
+        let listed = listed.map(|(id, it)| (id, &*it.report, it.is_asked));
+        listed.chain(shelved.map(|(id, it)| (id, &*it.report, false)))
+    }
+
+    /// Takes turns at those.
+    fn catch_up(&mut self) {
+        let unlevel = self.unlevel().filter(|_| self.hears_partner);
+        let unlevel = Vec::from_iter(
+            unlevel.map(|(id, report, is_asked)| (id.clone(), report.lock().copy, is_asked)),
+        );
+        let unlevel =
+            unlevel.iter().map(|&(ref id, copy, is_asked)| Unlevel { id, copy, is_asked });
+        self.catch_ups.update(clock::now(), &Vec::from_iter(unlevel));
+        for id in self.catch_ups.chosen() {
+            self.all.get_mut(id).into_iter().for_each(Stream::want);
+            self.shelved.get_mut(id).into_iter().for_each(|it| it.levelling.want());
+        }
+    }
+
+    fn is_paired(&self) -> bool {
+        self.host.args.server.standby.side().is_some()
+    }
+
+    /// Whether each server's folder is known to have every recording that the other's has, if there are two.
+    pub fn are_folders_level(&self) -> Option<bool> {
+        let is_told = self.hears_partner && self.others_copies.run != 0;
+        let is_level = is_told && self.others_copies.unlevel == 0 && self.unlevel().count() == 0;
+        self.is_paired().then_some(is_level)
+    }
+
+    /// What the other server is told of the copying.
+    pub fn copy_news(&self) -> CopyNews {
+        let is_chosen = |id| self.catch_ups.is_chosen(id);
+        let copied =
+            self.shelved.iter().filter(|(id, it)| is_chosen(id) || it.levelling.has_thread());
+        CopyNews {
+            run: self.run,
+            unlevel: self.unlevel().count(),
+            wanted: self.shelved.keys().filter(|id| is_chosen(id)).cloned().collect(),
+            particulars: copied.map(|(id, it)| (id.clone(), it.particulars.clone())).collect(),
+        }
+    }
+
+    /// Takes what it says of that.
+    pub fn hear_of_copies(&mut self, news: CopyNews) {
+        if news.run != self.others_copies.run {
+            self.all.values_mut().for_each(|it| it.levelling.forget());
+            self.shelved.values_mut().for_each(Shelved::forget);
+            self.catch_ups = CatchUps::default();
+        }
+        self.others_copies = news;
+    }
+
+    /// Of matches for which no origin runs. One that runs has its own.
+    pub fn copy_warning(&self) -> Option<Warning> {
+        let idle =
+            self.listed().filter(|(_, it)| it.is_unlevel() && it.report.lock().reading.is_none());
+        let listed =
+            idle.filter_map(|(id, it)| Some((it.levelling.obstacle()?, it.record.label(id))));
+        let shelved =
+            self.shelved.iter().filter_map(|(id, it)| Some((it.obstacle()?, &id.name[..])));
+        let mut by_obstacle = BTreeMap::<_, Vec<_>>::new();
+        listed
+            .chain(shelved)
+            .for_each(|(why, name)| by_obstacle.entry(why).or_default().push(name));
+        let sentence = |(why, names): (_, Vec<&str>)| {
+            let which = match names.len() {
+                1 => names[0].into(),
+                count => format!("{} and {} more", names[0], count - 1),
+            };
+            format!(
+                "The two servers may each lack some of the recording of {which}, because {why}."
+            )
+        };
+        let text = Vec::from_iter(by_obstacle.into_iter().map(sentence)).join(" ");
+        (self.hears_partner && !text.is_empty()).then_some(Warning { code: "not_copied", text })
     }
 
     fn descriptors(&self) -> usize {
@@ -453,9 +570,8 @@ impl Streams {
                     record,
                     site,
                     running: None,
-                    catch_up: None,
-                    catch_up_wanted: Instant::LONG_AGO,
-                    is_level: false,
+                    levelling: Levelling::default(),
+                    told_past: None,
                     is_asked: false,
                     report,
                     fault: None,
@@ -510,7 +626,10 @@ impl Streams {
 
     fn delete_recordings(&mut self, catalogue: &Catalogue) {
         for (id, record) in &catalogue.streams {
-            if record.stage == Stage::Deleted && !self.all.contains_key(id) {
+            if record.stage == Stage::Deleted
+                && !self.all.contains_key(id)
+                && !self.shelved.contains_key(id)
+            {
                 self.deletions.order(id);
             }
         }
@@ -585,7 +704,9 @@ impl Streams {
     /// Closes every log, and leaves viewers waiting for a restart.
     pub fn stop(&mut self) {
         self.is_stopped = true;
-        let threads = self.all.values_mut().flat_map(|it| [it.running.take(), it.catch_up.take()]);
+        let threads =
+            self.all.values_mut().flat_map(|it| [it.running.take(), it.levelling.take_thread()]);
+        let threads = threads.chain(self.shelved.values_mut().map(|it| it.levelling.take_thread()));
         let threads = Vec::from_iter(threads.flatten());
         threads.iter().for_each(|it| it.order(Order::Stop));
         threads.into_iter().for_each(|it| _ = it.join());

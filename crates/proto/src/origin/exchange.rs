@@ -119,6 +119,8 @@ pub(super) struct CopyDemand {
     pub live: Rate,
     /// The same, with no busy scene and nothing to catch up on.
     pub usual: Rate,
+    /// The present scene is well above the usual rate.
+    pub is_scene_busy: bool,
     /// Older generations or saved input are waiting to be sent.
     pub has_backlog: bool,
     /// What it has lately sent, of both kinds.

@@ -9,7 +9,7 @@ use swarmcast_proto::copy::{CatchUp, Copier};
 use swarmcast_proto::{Instant, SigningKey, TimeDelta};
 
 use super::shared_budget::{Member, SharedBudget};
-use crate::log::{CopyThread, Log, Past, PastWatch};
+use crate::log::{CopyThread, Log};
 use crate::{clock, fresh_seed};
 
 /// Folders count as level if they were so this long ago, since input is being saved all the time.
@@ -18,12 +18,20 @@ const LEVEL_LAG: TimeDelta = TimeDelta::secs(5);
 /// How a folder stands beside the other origin's.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct CopyStatus {
-    /// Each has all that the other had a moment ago, as far as it has room.
+    /// Each has all that the other had a moment ago.
     pub is_level: bool,
     /// They are not, and the copy is moving.
     pub is_levelling: bool,
     /// This disk is too full for the copy, or has failed to take it.
     pub lacks_room: bool,
+    /// So is the other's.
+    pub other_lacks_room: bool,
+    /// The other's end of the copy is heard.
+    pub is_linked: bool,
+    /// Whether the other folder had generations that this one lacks, if that has been found out.
+    pub lacks_log: Option<bool>,
+    /// It lacks some, and the other has the better replay.
+    pub has_lesser_log: bool,
 }
 
 impl CopyStatus {
@@ -33,13 +41,29 @@ impl CopyStatus {
             is_level: copier.is_level_since(now - LEVEL_LAG),
             is_levelling: copier.is_levelling_since(now, now - LEVEL_LAG),
             lacks_room: !copier.has_room(),
+            other_lacks_room: !copier.other_has_room(),
+            is_linked: copier.is_linked(now),
+            lacks_log: copier.lacks_log(),
+            has_lesser_log: copier.has_lesser_log(),
+        }
+    }
+
+    /// Why the folders do not become level, though the other origin runs.
+    pub fn obstacle(self) -> &'static str {
+        match self {
+            Self { lacks_room: true, .. } => "the disk for --data is nearly full or is failing",
+            Self { other_lacks_room: true, .. } => "the other's disk is nearly full or is failing",
+            Self { is_linked: true, .. } => "one of the two disks does not answer",
+            _ => {
+                "the copy's packets do not cross; check the other's address, its release, and that UDP passes both ways"
+            }
         }
     }
 }
 
 /// What to tell the operator of an origin that has had nothing to record `since` then, and is leaving.
 pub(super) fn describe_end(copier: &Copier, since: Instant) -> &'static str {
-    match copier.is_level_since(since) && copier.has_room() {
+    match copier.is_level_since(since) || copier.has_all_of_one_that_left() {
         true => "This folder has all that the other origin has recorded so far.",
         false => {
             "This folder and the other origin's may each lack some of the recording, so keep both."
@@ -51,7 +75,6 @@ pub(super) fn describe_end(copier: &Copier, since: Instant) -> &'static str {
 pub struct CatchUpServer {
     driver: Driver<CatchUp, WebRtc>,
     member: Member,
-    past: PastWatch,
     disk: CopyThread,
     /// It locks the folder and keeps that within `--retain`, so it is dropped last.
     _log: Log,
@@ -60,7 +83,7 @@ pub struct CatchUpServer {
 impl CatchUpServer {
     /// The `log` must be [paired](Log::pair_as) with the server at `partner`.
     pub fn new(
-        (mut log, past): (Log, PastWatch),
+        mut log: Log,
         key: &SigningKey,
         (socket, partner): (WebRtc, SocketAddr),
         budget: &SharedBudget,
@@ -73,7 +96,7 @@ impl CatchUpServer {
             NodeConfig { stream: key.stream(), seed: fresh_seed()?, cap: None, max_connections: 0 };
         let mut driver = Driver::new(role, node, socket);
         let disk = CopyThread::start(disk, driver.socket_mut().beneath().waker());
-        Ok(Self { driver, member: budget.join(), past, disk, _log: log })
+        Ok(Self { driver, member: budget.join(), disk, _log: log })
     }
 
     /// Waits for a tenth of a second at most.
@@ -82,10 +105,6 @@ impl CatchUpServer {
         self.driver.turn(Instant::NEVER, |_, _| {})?;
         let copier = &mut self.driver.role_mut().copier;
         self.disk.exchange(copier);
-        // A replay that was whole is not withheld because the other server has come to catch up.
-        if self.past.peek() != Past::Whole {
-            self.past.set(copier.past(clock::now()));
-        }
         Ok(CopyStatus::of(copier))
     }
 

@@ -169,7 +169,8 @@ impl Server {
         control: impl FnMut(&mut Self) -> ControlFlow<()>,
     ) -> Result<(), ServerError> {
         let outcome = self.serve(control);
-        if let Some((copier, since)) = self.driver.role().copier().zip(self.recorded_all) {
+        if let Some((copier, since)) = self.driver.role_mut().copier_mut().zip(self.recorded_all) {
+            copier.on_recorded_all(since);
             self.events.push_back(Event::Notice(catch_up::describe_end(copier, since).into()));
         }
         self.driver.shut_down();
@@ -194,7 +195,8 @@ impl Server {
 
     /// Once it has [run](Self::run), goes on with only the copy `until` then. The other origin may yet come back.
     pub fn keep_copying(&mut self, until: Instant) -> Result<(), ServerError> {
-        while self.partner.is_some() && clock::now() < until {
+        while let Some(partner) = self.partner.as_mut().filter(|_| clock::now() < until) {
+            partner.follow_address(self.driver.role_mut());
             self.driver.turn(until, |_, _| {})?;
             self.pipeline.record(self.driver.role_mut())?;
         }

@@ -26,10 +26,11 @@ impl PartnerWatch {
         &self.name
     }
 
-    /// Looks the name up again while the partner is not heard, since it may have moved.
+    /// Looks the name up again while the partner or its copy is not heard, since it may have moved.
+    /// Heartbeats are answered wherever they come from, so they alone do not show that the address is right.
     pub(super) fn follow_address(&mut self, origin: &mut Origin) {
         let now = clock::now();
-        if origin.hears_partner(now) {
+        if origin.hears_partner(now) && origin.copier().is_some_and(|it| it.is_linked(now)) {
             self.dns.postpone(now);
         }
         if let Some((address, _)) = self.dns.poll(now) {

@@ -80,11 +80,6 @@ impl Folder {
         }
     }
 
-    /// When a segment was last written to.
-    pub fn written_at(&self, number: u64) -> Option<std::time::SystemTime> {
-        self.path_of(number).metadata().ok()?.modified().ok()
-    }
-
     /// The first intact record near the start of a segment that `parse` accepts.
     pub fn first_in<T>(&self, segment: u64, parse: impl Fn(&[u8]) -> Option<T>) -> Option<T> {
         /// Two of the largest generations.
@@ -160,7 +155,9 @@ impl Disk for Folder {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.open_file().sync_data()
+        let file = self.open_file();
+        // Linux then takes the pages that it failed on for clean. A later run would read them, and trust them.
+        file.sync_data().inspect_err(|_| forget_pages(file))
     }
 
     fn remove(&mut self, segment: u64) -> io::Result<()> {
@@ -187,6 +184,28 @@ impl Disk for Folder {
         // An older note is still true, so a failure is no reason to stop publishing.
         let _ = self.ends.write(segment, len);
     }
+}
+
+fn forget_pages(_file: &File) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed);
+}
+
+/// Fills `bytes` from `offset`, with [`UNREADABLE`] for each block that cannot be read. Returns whether all could be.
+pub fn read_past_errors(file: &impl FileExt, bytes: &mut [u8], offset: u64) -> bool {
+    if file.read_exact_at(bytes, offset).is_ok() {
+        return true;
+    }
+    let to_block = (BLOCK_BYTES - offset as usize % BLOCK_BYTES).min(bytes.len());
+    let (first, rest) = bytes.split_at_mut(to_block);
+    let mut at = offset;
+    for block in std::iter::once(first).chain(rest.chunks_mut(BLOCK_BYTES)) {
+        if file.read_exact_at(block, at).is_err() {
+            block.fill(UNREADABLE);
+        }
+        at += block.len() as u64;
+    }
+    false
 }
 
 /// A file whose very length cannot be read counts as one block of damage.

@@ -11,11 +11,13 @@ mod crash_tests;
 mod disk;
 mod ends;
 mod error;
+mod excused;
 mod finding;
 mod folders;
 mod forecast;
 mod frame;
 mod generations;
+mod heads;
 pub mod input;
 mod past;
 mod recent;
@@ -47,7 +49,7 @@ pub use folders::create_durably;
 use folders::{HELD, keep_private, segments_in};
 pub use generations::{Generations, Held, runs_held};
 use input::{InputTap, Notices, Sent, WriterThread};
-pub use past::{Past, PastWatch};
+pub use past::{Outlasting, Past, PastWatch};
 pub use recent::recent;
 pub use replay::{has_log, replay, runs_by_segment};
 use segments::{Recovered, Segments};
@@ -167,6 +169,7 @@ impl Log {
     /// Says that the origin has a partner, whose generations it logs too.
     pub fn pair_as(&mut self, is_standby: bool) {
         self.is_standby = Some(is_standby);
+        excused::begin(self.segments.disk_mut());
     }
 
     /// The folder for the copy to read and add to, if there is a [partner](Self::pair_as). Call it after

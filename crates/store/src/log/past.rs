@@ -1,11 +1,11 @@
 //! Tells whatever serves old video whether this folder has caught up with the other origin's.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
+use parking_lot::Mutex;
+use swarmcast_proto::TimeDelta;
 pub use swarmcast_proto::copy::Past;
-
-const STATES: [Past; 3] = [Past::Whole, Past::Behind, Past::Partial];
 
 /// Clones share it. The default is that of an origin with no partner, whose past is always whole.
 #[derive(Clone, Default)]
@@ -13,8 +13,18 @@ pub struct PastWatch(Arc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    state: AtomicU8,
+    past: Mutex<Option<Past>>,
+    outlasting: Mutex<Option<Outlasting>>,
     is_asked: AtomicBool,
+}
+
+/// What is known of a match that is over, while the copy has not shown that this folder has all of the other's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlasting {
+    /// The other server has video of this date, since 1970.
+    pub until: TimeDelta,
+    /// What a log is that stops before then.
+    pub past: Past,
 }
 
 impl PastWatch {
@@ -26,7 +36,7 @@ impl PastWatch {
 
     /// The same, for a caller who does not want the video.
     pub fn peek(&self) -> Past {
-        STATES[usize::from(self.0.state.load(SeqCst))]
+        self.0.past.lock().unwrap_or(Past::Whole)
     }
 
     /// Whether anyone has [asked](Self::get) since the last call.
@@ -36,7 +46,16 @@ impl PastWatch {
 
     /// Takes the copy's word.
     pub fn set(&self, past: Past) {
-        let index = STATES.iter().position(|&it| it == past).expect("all are listed");
-        self.0.state.store(index as u8, SeqCst);
+        *self.0.past.lock() = Some(past);
+    }
+
+    /// It overrules the copy's word, which may be from before the two servers were parted.
+    pub fn outlasting(&self) -> Option<Outlasting> {
+        *self.0.outlasting.lock()
+    }
+
+    /// Takes the word of the list of matches.
+    pub fn set_outlasting(&self, outlasting: Option<Outlasting>) {
+        *self.0.outlasting.lock() = outlasting;
     }
 }

@@ -28,6 +28,8 @@ pub enum Source {
     Rewind,
     /// Input from the other server's folder, by which server first saved it.
     Copied { is_standbys: bool },
+    /// Input from there that fills holes in sessions, wherever those lie here.
+    Mended,
 }
 
 /// One folder of segments.
@@ -43,14 +45,17 @@ const STANDBYS: Source = Source::Copied { is_standbys: true };
 impl Shelf {
     pub const BACKFILL: Self = Self { kind: Kind::Log, source: Source::Backfill };
 
+    pub const MENDED: Self = Self { kind: Kind::Input, source: Source::Mended };
+
     /// In the order in which they are copied. A session that is in two of them begins in the first.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self { kind: Kind::Log, source: Source::Rewind },
         Self::BACKFILL,
         Self { kind: Kind::Log, source: Source::Own },
         Self { kind: Kind::Input, source: Source::Own },
         Self { kind: Kind::Input, source: ORIGINS },
         Self { kind: Kind::Input, source: STANDBYS },
+        Self::MENDED,
         Self { kind: Kind::Reserve, source: Source::Own },
         Self { kind: Kind::Reserve, source: ORIGINS },
         Self { kind: Kind::Reserve, source: STANDBYS },
@@ -58,7 +63,7 @@ impl Shelf {
 
     /// Whether the copy writes it.
     pub fn is_copy(self) -> bool {
-        matches!(self.source, Source::Backfill | Source::Copied { .. })
+        matches!(self.source, Source::Backfill | Source::Copied { .. } | Source::Mended)
     }
 
     pub fn folder_in(self, data: &Path) -> Folder {
@@ -67,6 +72,7 @@ impl Shelf {
             Source::Rewind => return Folder::new(&data.join("rewind")),
             Source::Own => data.to_owned(),
             Source::Copied { is_standbys } => copies_of(data, is_standbys),
+            Source::Mended => data.join("copies").join("mended"),
         };
         match self.kind {
             Kind::Log => Folder::new(&segments_in(&root)),
@@ -90,10 +96,12 @@ impl Kind {
             Content::Unsaved => 2,
             Content::End => 3,
         };
+        let end = record.end().saturating_mul(4).saturating_add(rank);
+        // A reserve is not mended, so a folder wants nothing before the last that it has of one.
+        let start = if self == Self::Input { record.offset.saturating_mul(4) } else { 0 };
         Some(Label {
             track: Track::Session { id: record.session.id, is_reserve: self == Self::Reserve },
-            // A folder wants nothing before the last that it has of a session, which keeps that in order.
-            span: 0..record.end().saturating_mul(4).saturating_add(rank),
+            span: start.min(end.saturating_sub(1))..end,
             date_s: record.time.as_secs(),
         })
     }
@@ -113,6 +121,12 @@ pub fn generation_folders(data: &Path) -> [PathBuf; 3] {
 /// The folders of input in `data` that have been copied from the other server. Each reads as a data folder.
 pub fn copies_in(data: &Path) -> Vec<PathBuf> {
     [false, true].map(|it| copies_of(data, it)).into_iter().filter(|it| it.exists()).collect()
+}
+
+/// What mends the input in `folder`, which is a data folder or [one of its copies](copies_in).
+pub fn mends_for(folder: &Path) -> Folder {
+    let data = folder.ancestors().nth(2).filter(|it| copies_in(it).iter().any(|it| it == folder));
+    Shelf::MENDED.folder_in(data.unwrap_or(folder))
 }
 
 fn copies_of(data: &Path, is_standbys: bool) -> PathBuf {

@@ -16,6 +16,21 @@ const OLDEST: &str = "oldest.trimmed";
 /// other notes, so this one is made well before, and never changes. See journal 3832.
 const COVERED: &str = "covered.trimmed";
 
+/// The note that retention has deleted the log's oldest segments, so that nothing older is wanted.
+const RETIRED: &str = "retired.trimmed";
+
+/// Says so. Without the note, some old video is fetched from the other origin and deleted again.
+pub fn note_retired(disk: &Folder) {
+    if !has_retired(disk) {
+        let _ = File::create(disk.path().join(RETIRED));
+    }
+}
+
+/// Whether the log's oldest segments were deleted for their age, and not only for room.
+pub fn has_retired(disk: &Folder) -> bool {
+    disk.path().join(RETIRED).exists()
+}
+
 /// Says that covered segments are about to be deleted. A disk that is too full for that only loses the note.
 pub fn announce(disk: &Folder) {
     if !is_announced(disk) {

@@ -13,6 +13,7 @@ use super::plan::{Place, holds, plan, unfinished_group};
 use super::tickets::Question;
 use super::{CACHED_TIME, Refusal, Rewind};
 use crate::clock;
+use crate::log::Past;
 
 struct Request {
     /// With none, it asks only what there is.
@@ -65,6 +66,7 @@ impl Rewind {
         if request.place.is_some_and(|it| self.may_pass_over_video(it, first)) {
             return Err(Refusal::NotHere);
         }
+        let is_incomplete = self.0.archive.past() == Past::Short;
         let (index, unix_s) = (self.0.archive.index(), clock::calendar_s());
         let span = index.span().unwrap_or_default();
         let level = |(id, rate, height): (u8, swarmcast_proto::Rate, u16)| json!({ "id": id, "bitrate": rate.as_kbps() * 1_000, "height": height });
@@ -73,6 +75,7 @@ impl Rewind {
             "start_ms": span.start.as_millis(),
             "end_ms": span.end.as_millis(),
             "is_over": index.is_over(),
+            "is_incomplete": is_incomplete,
             "renditions": Vec::from_iter(index.renditions().map(level)),
             "from": if is_direct { "origin" } else { "edge" },
             "lasts_ms": LEASE_TIME.as_millis(),

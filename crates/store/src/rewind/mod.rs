@@ -237,7 +237,7 @@ impl Rewind {
     }
 
     /// Whether the other origin may have video that has yet to be copied here.
-    fn is_behind(&self) -> bool {
+    pub fn is_behind(&self) -> bool {
         self.0.archive.past() == Past::Behind
     }
 

@@ -44,7 +44,7 @@ pub(super) struct Demands<'a> {
     /// What has lately gone to the tracker's replies, to pages and to browsers' handshakes.
     pub joins: Rate,
     pub swarms: &'a [SwarmNeeds],
-    /// The part of their essential needs without which they would not have the stream at all.
+    /// The seeding without which they would fall behind the present scene.
     pub sources: Rate,
     pub copy: CopyDemand,
 }
@@ -134,14 +134,18 @@ impl Demands<'_> {
     }
 
     /// What the copy is sure of. Its usual rate is never offered to viewers, so nobody comes to rely on that, and
-    /// it always leaves the swarms their sources. For more it waits on those who are watching. See journal 5052.
+    /// it always leaves the swarms their sources. For more it waits on those who are watching. See journals 5052 and 7106.
     fn least_copy(&self) -> Rate {
         let backfill = if self.copy.has_backlog { LEAST_BACKFILL_SHARE } else { 0.0 };
         let joins = self.capacity.scaled(self.params.least_join_share);
         let free = self.capacity.less(self.promised + joins);
         let sure = self.copy.usual.min(self.capacity.scaled(SURE_COPY_SHARE));
         let vital: Rate = self.swarms.iter().map(|swarm| swarm.vital).sum();
-        let most = sure.min(free.less(self.sources)).max(free.less(self.essential() + vital));
+        // What is essential is a bare copy where there is an edge, and no swarm carries a busy scene on that.
+        let growth =
+            self.swarms.iter().filter(|_| self.copy.is_scene_busy).map(|it| it.growth).sum();
+        let needed = (self.essential() + vital).max(growth);
+        let most = sure.min(free.less(self.sources)).max(free.less(needed));
         (self.copy.live + self.capacity.scaled(backfill)).min(most)
     }
 
@@ -251,13 +255,39 @@ mod tests {
             let swarms = &[SwarmNeeds { essential, firm, counted, growth, comfort, vital, weight }];
             let (params, capacity) = (&LedgerParams::DEFAULT, Rate::kbps(100));
             let (promised, joins) = (Rate::ZERO, Rate::ZERO);
-            let copy = CopyDemand { live, usual: Rate::kbps(8), has_backlog: true, in_use };
+            let copy = CopyDemand {
+                live,
+                usual: Rate::kbps(8),
+                is_scene_busy: false,
+                has_backlog: true,
+                in_use,
+            };
             let ledger =
                 Demands { params, capacity, promised, joins, swarms, sources, copy }.ledger();
             [ledger.swarms[0], ledger.copy].map(Rate::as_kbps)
         };
         let crowded = [shares(86, 96, 96), shares(20, 96, 96), shares(20, 45, 500)];
         assert_eq!((crowded, shares(7, 7, 7)), ([[96, 4], [92, 8], [92, 8]], [7, 53]));
+    }
+
+    #[test]
+    fn in_a_busy_scene_the_copy_catches_up_only_on_what_a_swarm_does_not_need() {
+        let share = |growth, is_scene_busy| {
+            let [essential, growth, live, usual] = [20, growth, 40, 20].map(Rate::kbps);
+            let swarms = &[SwarmNeeds {
+                essential,
+                growth,
+                comfort: growth,
+                weight: 1.0,
+                ..SwarmNeeds::default()
+            }];
+            let (params, capacity, sources) = (&LedgerParams::DEFAULT, Rate::kbps(100), essential);
+            let (promised, joins, in_use) = Default::default();
+            let copy = CopyDemand { live, usual, is_scene_busy, has_backlog: true, in_use };
+            Demands { params, capacity, promised, joins, swarms, sources, copy }.ledger().copy
+        };
+        assert_eq!([share(150, true), share(150, false)], [20, 43].map(Rate::kbps));
+        assert!(share(30, true) >= Rate::kbps(43));
     }
 
     #[test]

@@ -58,7 +58,8 @@ impl Role for CatchUp {
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.copier.set_share(now, self.copier.demand(now, &[]), self.share);
+            let demand = self.copier.demand(now, &[]);
+            self.copier.set_share(now, demand, self.share);
         }
         self.take_live(now);
         self.copier.on_timer(now, self.partner, net);

@@ -52,7 +52,7 @@ pub enum DiskTask {
     Read {
         /// What that folder has no need of.
         other: Inventory,
-        /// The batch ends with the record that takes it past this.
+        /// The batch ends with the record that takes it past this. With 0, only its [`Rest`] is found.
         most_bytes: usize,
     },
 }

@@ -3,8 +3,9 @@
 //! Each round begins from what the disk says is durable. So nothing has to be remembered across a
 //! failure of either origin, and a batch that is lost is merely asked for again.
 
+use super::appended::Appended;
 use super::disk::{DiskTask, Item, Rest};
-use super::holdings::{Holdings, Horizon, Inventory, Track};
+use super::holdings::{Holdings, Inventory, Track};
 use super::message::Message;
 use crate::{Instant, TimeDelta};
 
@@ -19,6 +20,8 @@ const MOST_UNSTORED_BYTES: usize = 16 << 20;
 struct Round {
     asked: Instant,
     rest: Rest,
+    /// How far the other's live lane was behind.
+    owed: TimeDelta,
 }
 
 enum Step {
@@ -37,15 +40,19 @@ pub(super) struct Fetcher {
     /// When those are stored even if their batch has not ended, since the other origin may have died.
     store_by: Instant,
     is_disk_busy: bool,
+    /// The disk's task has records in it.
+    is_writing: bool,
     /// Something of this round has been dropped, so the round proves nothing.
     has_dropped: bool,
     /// What the other end has been told that we hold.
-    told: Holdings,
+    pub told: Holdings,
     /// Whether we had all of the other's log, when that was last known.
     pub has_whole_log: Option<bool>,
     pub has_room: bool,
-    /// We have all that the other held at this time, and that we have room for.
+    /// We have all that the other held at this time.
     pub whole_as_of: Instant,
+    /// When the other last sent any of a batch, while we had room.
+    pub progressed: Instant,
 }
 
 impl Fetcher {
@@ -56,17 +63,19 @@ impl Fetcher {
             unstored_bytes: 0,
             store_by: Instant::NEVER,
             is_disk_busy: false,
+            is_writing: false,
             has_dropped: false,
             told: Holdings::default(),
             has_whole_log: None,
             has_room: true,
             whole_as_of: Instant::LONG_AGO,
+            progressed: Instant::LONG_AGO,
         }
     }
 
     /// The other end is new, and knows nothing of the round that is under way.
     pub fn on_renewed(&mut self) {
-        self.told = Holdings::default();
+        (self.told, self.whole_as_of) = (Holdings::default(), Instant::LONG_AGO);
         self.step = Step::Storing { after: None, has_begun: false };
     }
 
@@ -82,13 +91,13 @@ impl Fetcher {
         }
     }
 
-    pub fn on_done(&mut self, rest: Rest) {
+    pub fn on_done(&mut self, rest: Rest, owed: TimeDelta) {
         let Step::Receiving(asked) = self.step else { return };
         let rest = if self.has_dropped { Rest::Log } else { rest };
         if rest == Rest::Log {
             self.has_whole_log = Some(false);
         }
-        self.step = Step::Storing { after: Some(Round { asked, rest }), has_begun: false };
+        self.step = Step::Storing { after: Some(Round { asked, rest, owed }), has_begun: false };
     }
 
     pub fn poll_task(&mut self, now: Instant) -> Option<DiskTask> {
@@ -99,30 +108,41 @@ impl Fetcher {
             _ => {}
         }
         (self.is_disk_busy, self.unstored_bytes, self.store_by) = (true, 0, Instant::NEVER);
+        self.is_writing = !self.unstored.is_empty();
         Some(DiskTask::Store(std::mem::take(&mut self.unstored)))
     }
 
-    /// Returns what to tell the other end, if there `is_link` to one.
-    pub fn on_stored(&mut self, now: Instant, folder: Inventory, is_link: bool) -> Option<Message> {
+    /// Returns what to tell the other end, if there `is_link` to one. The `folder` counts what has come live and is
+    /// on its way to our log, of which the oldest has been `unsynced_since` then.
+    pub fn on_stored(
+        &mut self,
+        now: Instant,
+        (folder, unsynced_since): (Inventory, Option<Instant>),
+        is_link: bool,
+    ) -> Option<Message> {
         assert!(std::mem::take(&mut self.is_disk_busy), "no task was given");
-        self.has_room = folder.horizon != Horizon::NO_ROOM;
-        let Step::Storing { after, has_begun: true } = self.step else {
-            self.has_dropped |= !self.has_room;
-            return None;
-        };
+        self.has_room = !folder.is_full;
+        self.has_dropped |= folder.is_full && self.is_writing;
+        let Step::Storing { after, has_begun: true } = self.step else { return None };
+        let after = after.filter(|_| !self.has_dropped);
         if after.is_some_and(|it| it.rest != Rest::Log) {
-            // A disk with no room has asked for nothing, or failed to store it.
-            self.has_whole_log = self.has_room.then_some(true);
+            self.has_whole_log = Some(true);
         }
         self.step = Step::Pausing(now + PAUSE);
-        if let Some(Round { asked, rest: Rest::Nothing }) = after {
-            self.whole_as_of = asked;
-            return Some(Message::Stored);
+        if let Some(Round { asked, rest: Rest::Nothing, owed }) = after {
+            let unsynced = asked - unsynced_since.unwrap_or(asked).min(asked);
+            self.whole_as_of = asked - owed - unsynced;
+            return Some(Message::Stored { unsynced_us: Appended(Some(unsynced.as_micros())) });
         }
-        is_link.then(|| {
+        let is_futile = folder.is_full && after.is_some();
+        (is_link && !is_futile).then(|| {
             let changes = folder.held.changes_since(&self.told);
             (self.told, self.step, self.has_dropped) = (folder.held, Step::Receiving(now), false);
-            Message::Ask { changes, horizon: folder.horizon }
+            Message::Ask {
+                changes,
+                horizon: folder.horizon,
+                is_full: Appended(Some(folder.is_full)),
+            }
         })
     }
 

@@ -60,6 +60,27 @@ impl Holdings {
         self.covers(label.track, &label.span)
     }
 
+    /// Whether it has any record of the same track that comes after this one.
+    pub fn has_later(&self, label: &Label) -> bool {
+        self.0.get(&label.track).and_then(RangeSet::last).is_some_and(|it| it.end > label.span.end)
+    }
+
+    /// Counts all that comes before the first record of each session as held.
+    pub fn extend_sessions_to_start(&mut self) {
+        self.fill_sessions(RangeSet::first);
+    }
+
+    /// Counts every hole in a session as held. Release 0.7 would send all that follows one again and again.
+    pub(super) fn close_holes_in_sessions(&mut self) {
+        self.fill_sessions(RangeSet::last);
+    }
+
+    fn fill_sessions(&mut self, until: fn(&RangeSet<u64>) -> Option<&Range<u64>>) {
+        for (_, spans) in self.0.iter_mut().filter(|(it, _)| matches!(it, Track::Session { .. })) {
+            spans.extend(until(spans).map(|it| 0..it.end));
+        }
+    }
+
     /// Adds all that `other` has.
     pub fn merge(&mut self, other: &Self) {
         for (&track, spans) in &other.0 {
@@ -82,8 +103,26 @@ impl Holdings {
         postcard::from_bytes(bytes).ok()
     }
 
+    /// How many generations it has.
+    pub(super) fn generations(&self) -> u64 {
+        let terms = self.0.iter().filter(|(track, _)| matches!(track, Track::Term(_)));
+        terms.flat_map(|(_, spans)| spans.iter()).map(|it| it.end - it.start).sum()
+    }
+
     pub(super) fn remove(&mut self, label: &Label) {
         self.0.entry(label.track).or_default().remove(label.span.clone());
+    }
+
+    pub(super) fn subtract(&mut self, other: &Self) {
+        for (track, spans) in &mut self.0 {
+            other
+                .0
+                .get(track)
+                .into_iter()
+                .flat_map(RangeSet::iter)
+                .for_each(|it| spans.remove(it.clone()));
+        }
+        self.0.retain(|_, spans| !spans.is_empty());
     }
 
     /// The tracks that differ from those of `earlier`. One that has gone is empty.
@@ -106,7 +145,7 @@ impl Holdings {
     }
 }
 
-/// The dates before which a folder wants nothing, in Unix seconds, since it has deleted later records for room.
+/// The dates before which a folder wants nothing, in Unix seconds, since retention has deleted later records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Horizon {
     /// For generations.
@@ -118,8 +157,9 @@ pub struct Horizon {
 }
 
 impl Horizon {
-    /// That of a disk which is full or failing.
-    pub const NO_ROOM: Self = Self { log_s: u64::MAX, input_s: u64::MAX, reserve_s: u64::MAX };
+    /// Release 0.7 asks with this if its disk is full.
+    pub(super) const NO_ROOM: Self =
+        Self { log_s: u64::MAX, input_s: u64::MAX, reserve_s: u64::MAX };
 
     /// That for the records of this `track`.
     pub fn of(self, track: Track) -> u64 {
@@ -134,10 +174,14 @@ impl Horizon {
 /// What a folder has no need of.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Inventory {
-    /// What it has.
+    /// What it has, or has trimmed because its saved input has the same video.
     pub held: Holdings,
-    /// What it has no room for.
+    /// What is too old for it to keep.
     pub horizon: Horizon,
+    /// Its disk is full or failing, and takes nothing for now. That excuses nothing which it lacks.
+    pub is_full: bool,
+    /// A count of its own input, which shows how fast that is being saved.
+    pub saved_bytes: u64,
 }
 
 impl Inventory {

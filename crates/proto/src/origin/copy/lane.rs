@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 
 /// With every header, and a stream's tag, a chunk fits in 1,280 bytes of IPv6.
-pub(super) const CHUNK_BYTES: usize = 1_150;
+pub(super) const CHUNK_BYTES: usize = 1_148;
 /// No chunk is sent this far ahead of the oldest that is unconfirmed, which bounds the receiver's memory.
 const WINDOW: u64 = 4_096;
 /// Every lane's receipt, with so many ranges, fits in one datagram.
@@ -30,6 +30,13 @@ pub(super) struct Chunk {
 /// The chunks that have arrived or been given up on.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Receipt(Vec<Range<u64>>);
+
+/// How many chunks a packet of receipts has shown the fate of.
+#[derive(Default)]
+pub(super) struct Settled {
+    pub arrived: usize,
+    pub lost: usize,
+}
 
 #[derive(Default)]
 pub(super) struct LaneSender {
@@ -88,8 +95,9 @@ impl LaneSender {
         Some(Chunk { since_floor: seq - self.floor, ..self.unconfirmed[&seq].clone() })
     }
 
-    /// What was sent by `overtaken` and is not in the `receipt` is lost. Returns how many chunks that is.
-    pub fn on_receipt(&mut self, receipt: &Receipt, overtaken: Instant) -> usize {
+    /// What was sent by `overtaken` and is not in the `receipt` is lost.
+    pub fn on_receipt(&mut self, receipt: &Receipt, overtaken: Instant, settled: &mut Settled) {
+        let unconfirmed_before = self.unconfirmed.len();
         for range in &receipt.0 {
             let sent = range.start.min(self.unsent.start)..range.end.min(self.unsent.start);
             while let Some((&seq, _)) =
@@ -108,7 +116,8 @@ impl LaneSender {
             self.lost.extend(is_lost.then_some(seq));
             is_missing && !is_lost
         });
-        self.lost.len() - lost_before
+        settled.arrived += unconfirmed_before - self.unconfirmed.len();
+        settled.lost += self.lost.len() - lost_before;
     }
 }
 

@@ -10,7 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use super::lane::{Chunk, LaneReceiver, LaneSender, Receipt};
+use super::appended::Appended;
+use super::lane::{Chunk, LaneReceiver, LaneSender, Receipt, Settled};
 use super::pace::{LEAST_RATE, Pace};
 use super::seal::Seal;
 use crate::connection::ip_len;
@@ -32,15 +33,16 @@ const BURST: TimeDelta = TimeDelta::millis(4);
 const MOST_CALLERS: usize = 8;
 const PACKET_BYTES: u64 = 1_280;
 
-/// Each always goes ahead of the next.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Lane {
-    /// What one end asks of the other. Behind a batch, it would hold up the copy in the other direction.
-    Requests,
     Live,
     Backfill,
+    /// What one end asks of the other. Behind a batch, it would hold up the copy in the other direction.
+    /// Release 0.7 has no such lane, and asks in that of backfill.
+    Requests,
 }
 
+/// Each always goes ahead of the next.
 const LANES: [Lane; 3] = [Lane::Requests, Lane::Live, Lane::Backfill];
 
 #[derive(Serialize, Deserialize)]
@@ -50,13 +52,23 @@ struct Packet {
     /// The sender's clock, in microseconds.
     stamp: i64,
     body: Body,
+    /// Release 0.7 sends none, and passes over it.
+    trailer: Appended<Trailer>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Trailer {
+    /// With the other lanes' receipts: that of the requests.
+    receipt: Option<Receipt>,
+    /// With a goodbye: the sender will record no more, and the receiver has confirmed all that it has.
+    has_given_all: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Body {
     Chunk(Lane, Chunk),
     Receipts {
-        receipts: [Receipt; LANES.len()],
+        receipts: [Receipt; 2],
         echo: Option<Echo>,
         wants_reply: bool,
     },
@@ -82,6 +94,8 @@ struct Session {
     newest: (u64, i64),
     heard: Instant,
     receipt_due: Instant,
+    has_given_all: bool,
+    has_lane_for_requests: bool,
 }
 
 /// The other end is new, and all that was under way with the last is lost.
@@ -132,9 +146,21 @@ impl Link {
         now - self.heard() < SILENCE
     }
 
+    /// Whether the other end is of release 0.7.
+    pub fn is_other_old(&self) -> bool {
+        self.session.as_ref().is_some_and(|it| !it.has_lane_for_requests)
+    }
+
+    /// Whether the other end has left, saying that we have all that it ever recorded.
+    pub fn has_given_all(&self) -> bool {
+        self.session.as_ref().is_some_and(|it| it.has_given_all)
+    }
+
     /// `None` until the other end has been heard.
     pub fn sender(&mut self, lane: Lane) -> Option<&mut LaneSender> {
-        Some(&mut self.session.as_mut()?.senders[lane as usize])
+        let session = self.session.as_mut()?;
+        let is_missing = lane == Lane::Requests && !session.has_lane_for_requests;
+        Some(&mut session.senders[if is_missing { Lane::Backfill } else { lane } as usize])
     }
 
     pub fn waiting_bytes(&self, lane: Lane) -> u64 {
@@ -146,9 +172,9 @@ impl Link {
         self.rate
     }
 
-    /// It may have this `share` of the cap, and the `live` lane needs so much.
-    pub fn set_share(&mut self, now: Instant, share: Rate, live: Rate) {
-        self.pace.update(now, live);
+    /// It may have this `share` of the cap, the `live` lane needs so much, and `input` is saved at that rate.
+    pub fn set_share(&mut self, now: Instant, share: Rate, live: Rate, input: Rate) {
+        self.pace.update(now, live, input);
         self.rate = share.min(self.pace.limit).max(LEAST_RATE);
         let depth = self.rate.bytes_in(BURST).max(PACKET_BYTES);
         self.bucket.set_rate(now, self.rate.as_bytes_per_sec() as f64, depth as f64);
@@ -157,7 +183,8 @@ impl Link {
 
     pub fn on_packet(&mut self, now: Instant, packet: CopyPacket) -> Option<Renewed> {
         let CopyPacket { sender, counter, .. } = packet;
-        let Packet { to, stamp, body } = self.seal.open(packet).filter(|_| sender != self.ours)?;
+        let Packet { to, stamp, body, trailer: Appended(trailer) } =
+            self.seal.open(packet).filter(|_| sender != self.ours)?;
         if to != Some(self.ours) {
             self.callers.extend((self.callers.len() < MOST_CALLERS).then_some(sender));
             return None;
@@ -182,7 +209,10 @@ impl Link {
             newest: (0, stamp),
             heard: now,
             receipt_due: now,
+            has_given_all: false,
+            has_lane_for_requests: trailer.is_some(),
         });
+        let Trailer { receipt, has_given_all } = trailer.unwrap_or_default();
         let is_newest = counter > session.newest.0;
         if is_newest {
             (session.newest, session.heard) = ((counter, stamp), now);
@@ -197,14 +227,17 @@ impl Link {
                 let round_trip =
                     (now - sent - TimeDelta::micros(echo.held_us)).max(TimeDelta::ZERO);
                 let overtaken = sent - REORDERING - self.pace.jitter * 2;
-                let lanes = session.senders.iter_mut().zip(&receipts);
-                let lost = lanes.map(|(lane, receipt)| lane.on_receipt(receipt, overtaken)).sum();
-                self.pace.on_receipt(round_trip, lost);
+                let lanes = session.senders.iter_mut().zip(receipts.iter().chain(&receipt));
+                let mut settled = Settled::default();
+                lanes.for_each(|(lane, receipt)| lane.on_receipt(receipt, overtaken, &mut settled));
+                self.pace.on_receipt(now, sent, round_trip, settled);
                 if wants_reply {
                     session.receipt_due = session.receipt_due.min(now + RECEIPT_DELAY);
                 }
             }
-            Body::Goodbye => session.heard = Instant::LONG_AGO,
+            Body::Goodbye => {
+                (session.heard, session.has_given_all) = (Instant::LONG_AGO, has_given_all)
+            }
             Body::Receipts { .. } | Body::Hello => {}
         }
         (!is_known).then_some(Renewed)
@@ -219,7 +252,7 @@ impl Link {
         if now >= self.hello_due() {
             self.greeted = now;
             for caller in std::mem::take(&mut self.callers) {
-                self.send(now, (partner, Some(caller)), Body::Hello, net);
+                self.send(now, (partner, Some(caller)), (Body::Hello, Trailer::default()), net);
             }
         }
         let theirs = self.session.as_ref().map(|it| it.theirs);
@@ -228,32 +261,52 @@ impl Link {
             && let Some((lane, chunk)) =
                 LANES.into_iter().find_map(|it| Some((it, session.senders[it as usize].poll(now)?)))
         {
-            let bytes = self.send(now, (partner, theirs), Body::Chunk(lane, chunk), net);
+            let bytes = self.send(
+                now,
+                (partner, theirs),
+                (Body::Chunk(lane, chunk), Trailer::default()),
+                net,
+            );
             self.pace.on_chunk_sent(bytes);
             self.bucket.charge(now, bytes);
             self.next_chunk = now + debt_time(&self.bucket, self.rate);
         }
         let wants_reply = now >= self.probe_due();
         if wants_reply || self.session.as_ref().is_some_and(|it| now >= it.receipt_due) {
+            let mut trailer = Trailer::default();
             let body = self.session.as_mut().map_or(Body::Hello, |session| {
                 session.receipt_due = Instant::NEVER;
                 let held_us = (now - session.heard).as_micros();
                 let echo = (session.heard > Instant::LONG_AGO)
                     .then_some(Echo { stamp: session.newest.1, held_us });
-                let receipts = session.receivers.each_ref().map(LaneReceiver::receipt);
+                let [live, backfill, requests] =
+                    session.receivers.each_ref().map(LaneReceiver::receipt);
+                let receipts = [live, backfill];
+                trailer.receipt = Some(requests);
                 Body::Receipts { receipts, echo, wants_reply }
             });
             let last_sent = self.last_sent;
-            self.send(now, (partner, theirs), body, net);
+            self.send(now, (partner, theirs), (body, trailer), net);
             // A receipt asks for none, so it must not put off the asking.
             self.last_sent = if wants_reply { now } else { last_sent };
         }
     }
 
     /// Spares the other end from waiting for us.
-    pub fn say_goodbye(&mut self, now: Instant, partner: SocketAddr, net: &mut impl Net) {
+    pub fn say_goodbye(
+        &mut self,
+        now: Instant,
+        has_given_all: bool,
+        partner: SocketAddr,
+        net: &mut impl Net,
+    ) {
         if let Some(theirs) = self.session.as_ref().map(|it| it.theirs) {
-            self.send(now, (partner, Some(theirs)), Body::Goodbye, net);
+            self.send(
+                now,
+                (partner, Some(theirs)),
+                (Body::Goodbye, Trailer { receipt: None, has_given_all }),
+                net,
+            );
         }
     }
 
@@ -282,10 +335,11 @@ impl Link {
         &mut self,
         now: Instant,
         (address, to): (SocketAddr, Option<u64>),
-        body: Body,
+        (body, trailer): (Body, Trailer),
         net: &mut impl Net,
     ) -> usize {
-        let packet = self.seal.close(self.ours, &Packet { to, stamp: now.as_micros(), body });
+        let (stamp, trailer) = (now.as_micros(), Appended(Some(trailer)));
+        let packet = self.seal.close(self.ours, &Packet { to, stamp, body, trailer });
         let message = TrackerMessage::Copy(packet).write();
         net.send_unconnected(address, &message);
         self.last_sent = now;

@@ -8,8 +8,11 @@ use super::holdings::{Holdings, Horizon, Inventory, Track};
 pub struct MemoryDisk {
     items: Vec<Item>,
     held: Holdings,
-    /// What it has no room for.
+    saved_bytes: u64,
+    /// What is too old for it to keep.
     pub horizon: Horizon,
+    /// It stores nothing that comes from the other origin.
+    pub is_full: bool,
 }
 
 impl MemoryDisk {
@@ -23,6 +26,11 @@ impl MemoryDisk {
     /// # Panics
     /// If the folder has it already.
     pub fn log(&mut self, item: Item) {
+        self.saved_bytes += if matches!(item, Item::Input(_)) { item.size() as u64 } else { 0 };
+        self.write(item);
+    }
+
+    fn write(&mut self, item: Item) {
         let label = item.label();
         assert!(!self.held.contains(&label), "{label:?} is written twice");
         self.held.insert(&label);
@@ -41,8 +49,8 @@ impl MemoryDisk {
         match task {
             DiskTask::Store(items) => {
                 for item in items {
-                    if self.inventory().wants(&item.label()) {
-                        self.log(item);
+                    if !self.is_full && self.inventory().wants(&item.label()) {
+                        self.write(item);
                     }
                 }
                 DiskOutcome::Stored(self.inventory())
@@ -52,7 +60,8 @@ impl MemoryDisk {
     }
 
     fn inventory(&self) -> Inventory {
-        Inventory { held: self.held.clone(), horizon: self.horizon }
+        let Self { horizon, is_full, saved_bytes, .. } = *self;
+        Inventory { held: self.held.clone(), horizon, is_full, saved_bytes }
     }
 
     fn read(&self, other: &Inventory, most_bytes: usize) -> DiskOutcome {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::appended::Appended;
 use super::disk::{Item, Rest, SavedInput};
 use super::holdings::{Holdings, Horizon, Label};
 use crate::{Generation, Manifest};
@@ -16,11 +17,20 @@ pub(super) enum Message {
         /// Since the last that it asked with on this link.
         changes: Holdings,
         horizon: Horizon,
+        /// It asks only whether it lacks anything.
+        is_full: Appended<bool>,
     },
     /// Ends a batch.
-    Done(Rest),
+    Done {
+        rest: Rest,
+        /// The batch leaves out what goes live, of which the oldest that the asker lacked was this old.
+        owed_us: Appended<i64>,
+    },
     /// A batch that left nothing is durable.
-    Stored,
+    Stored {
+        /// The oldest generation that had come live and was not yet durable came this long before the asking.
+        unsynced_us: Appended<i64>,
+    },
     /// Stands for a generation whose bytes should be in the receiver's own feed.
     Manifest(#[serde(with = "crate::as_wire")] Manifest),
     /// The sender's feed has lately had every generation of this rendition.
@@ -56,5 +66,27 @@ impl Message {
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_messages_of_release_0_7_are_read_and_begin_ours() {
+        assert!(matches!(
+            Message::decode(&[4]),
+            Some(Message::Stored { unsynced_us: Appended(None) })
+        ));
+        let done = Message::decode(&[3, 2]);
+        assert!(matches!(
+            done,
+            Some(Message::Done { rest: Rest::Nothing, owed_us: Appended(None) })
+        ));
+        assert_eq!(
+            Message::Done { rest: Rest::Nothing, owed_us: Appended(Some(1)) }.encode(),
+            [3, 2, 2]
+        );
     }
 }

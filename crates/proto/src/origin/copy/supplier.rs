@@ -2,53 +2,83 @@
 
 use super::disk::{DiskTask, Rest};
 use super::holdings::{Holdings, Horizon, Inventory};
-use crate::Instant;
+use crate::{Instant, TimeDelta};
+
+/// One request for a batch.
+#[derive(Clone, Copy)]
+struct Ask {
+    came: Instant,
+    /// The age that the oldest generation then had which goes live, and which the asker lacked.
+    owed: TimeDelta,
+}
 
 pub(super) struct Supplier {
     /// What the other last said of its folder.
-    theirs: Inventory,
-    /// When it asked, until the disk is given that task.
-    unread: Option<Instant>,
-    /// When the task that the disk has was asked for, unless that was on an earlier link.
-    reading: Option<Option<Instant>>,
-    /// When it asked for the last batch that left nothing.
+    pub theirs: Inventory,
+    /// Until the disk is given that task.
+    unread: Option<Ask>,
+    /// The one whose task the disk has, unless that was on an earlier link.
+    reading: Option<Option<Ask>>,
+    /// Once it has stored the last batch that left nothing, it has all that we held at this time.
     emptied: Instant,
-    /// It has all that we held at this time, and that it has room for.
+    /// It has all that we held at this time.
     pub whole_as_of: Instant,
+    /// What the last batch left.
+    pub rest: Option<Rest>,
+    /// When it last asked with room for more.
+    pub progressed: Instant,
 }
 
 impl Supplier {
     pub fn new() -> Self {
-        let (emptied, whole_as_of) = (Instant::LONG_AGO, Instant::LONG_AGO);
-        Self { theirs: Inventory::default(), unread: None, reading: None, emptied, whole_as_of }
+        Self {
+            theirs: Inventory::default(),
+            unread: None,
+            reading: None,
+            emptied: Instant::LONG_AGO,
+            whole_as_of: Instant::LONG_AGO,
+            rest: None,
+            progressed: Instant::LONG_AGO,
+        }
     }
 
     pub fn on_renewed(&mut self) {
         *self = Self { reading: self.reading.map(|_| None), ..Self::new() };
     }
 
-    pub fn on_ask(&mut self, now: Instant, changes: Holdings, horizon: Horizon) {
+    /// `owed_since` tells when we signed the oldest generation that goes live and that a folder wants.
+    pub fn on_ask(
+        &mut self,
+        now: Instant,
+        (changes, horizon, is_full): (Holdings, Horizon, bool),
+        owed_since: impl FnOnce(&Inventory) -> Option<Instant>,
+    ) {
         self.theirs.held.apply(changes);
-        (self.theirs.horizon, self.unread) = (horizon, Some(now));
+        (self.theirs.horizon, self.theirs.is_full) = (horizon, is_full);
+        self.unread = Some(Ask { came: now, owed: now - owed_since(&self.theirs).unwrap_or(now) });
+        self.progressed = if is_full { self.progressed } else { now };
     }
 
     /// What goes `live` is left out, and batches have about `most_bytes`.
     pub fn poll_task(&mut self, live: &Holdings, most_bytes: usize) -> Option<DiskTask> {
-        let asked = self.unread.take_if(|_| self.reading.is_none())?;
-        self.reading = Some(Some(asked));
+        let ask = self.unread.take_if(|_| self.reading.is_none())?;
+        self.reading = Some(Some(ask));
         let mut other = self.theirs.clone();
         other.held.merge(live);
-        Some(DiskTask::Read { other, most_bytes })
+        Some(DiskTask::Read { most_bytes: if other.is_full { 0 } else { most_bytes }, other })
     }
 
-    /// Returns whether the batch is still awaited.
-    pub fn on_read(&mut self, rest: Rest) -> bool {
-        let asked = self.reading.take().expect("a task was given");
-        self.emptied = asked.filter(|_| rest == Rest::Nothing).unwrap_or(self.emptied);
-        asked.is_some()
+    /// If the batch is still awaited, returns how far the live lane was behind when it was asked for.
+    pub fn on_read(&mut self, rest: Rest) -> Option<TimeDelta> {
+        let Ask { came, owed } = self.reading.take().expect("a task was given")?;
+        self.emptied = if rest == Rest::Nothing { came - owed } else { self.emptied };
+        self.rest = Some(rest);
+        Some(owed)
     }
 
-    pub fn on_stored_there(&mut self) {
-        self.whole_as_of = self.emptied;
+    pub fn on_stored_there(&mut self, unsynced: TimeDelta) {
+        if self.theirs.horizon != Horizon::NO_ROOM {
+            self.whole_as_of = self.emptied - unsynced;
+        }
     }
 }

@@ -51,6 +51,7 @@ struct Pair {
     dropped: usize,
     /// For about this share of the time each end's machine is stopped, for up to 150 ms at once.
     stolen: f64,
+    latency: TimeDelta,
     rng: ChaCha8Rng,
 }
 
@@ -69,6 +70,7 @@ impl Pair {
             is_policed: false,
             dropped: 0,
             stolen: 0.0,
+            latency: LATENCY,
             rng,
         };
         pair.run_ms(300);
@@ -124,7 +126,7 @@ impl Pair {
                     let leaves = if self.is_policed { now } else { end.line_free };
                     let jitter = TimeDelta::millis(self.rng.random_range(0..=self.jitter_ms));
                     if !end.is_mute && !self.rng.random_bool(self.loss) {
-                        self.flying.push((leaves + LATENCY + jitter, 1 - side, packet));
+                        self.flying.push((leaves + self.latency + jitter, 1 - side, packet));
                     }
                 }
                 end.sent.push((now, bytes));
@@ -346,7 +348,7 @@ fn an_origin_whose_partner_is_away_answers_with_what_it_has() {
     pair.run_ms(5_000);
     assert_eq!(pair.past(1), Past::Behind);
     pair.run_ms(6_000);
-    assert_eq!(pair.past(1), Past::Partial);
+    assert_eq!(pair.past(1), Past::Short);
     pair.restart(1, 0);
     assert_eq!(pair.past(1), Past::Behind);
     pair.run_ms(2_001);
@@ -378,6 +380,106 @@ fn machines_that_keep_being_stopped_are_not_taken_for_a_full_line() {
         pair.restart(1, 0);
         // It takes 3 s if they are never stopped.
         pair.assert_levels_within_s(7);
+    }
+}
+
+/// Both save input for a minute, on a line that is `changed` each millisecond. Returns the most seconds
+/// of the other's that either lacked, after the first ten.
+fn worst_lag_of_input(seed: u64, change: impl Fn(&mut Pair, i64)) -> f64 {
+    let mut pair = Pair::new(seed);
+    change(&mut pair, 0);
+    pair.flying.clear();
+    (0..2).for_each(|side| pair.restart(side, 0));
+    (0..2).for_each(|side| pair.save_input(side));
+    let mut worst = 0;
+    for ms in 0..60_000 {
+        change(&mut pair, ms);
+        pair.step();
+        let held = pair.ends.each_ref().map(|it| it.disk.items().len() as i64);
+        let lacking = 2 * (ms / 100) - held[0].min(held[1]);
+        worst = worst.max(if ms > 10_000 { lacking } else { 0 });
+    }
+    worst as f64 / 10.0
+}
+
+#[test]
+fn input_keeps_up_through_brief_delays() {
+    let swell = |pair: &mut Pair, ms| {
+        pair.latency = LATENCY + TimeDelta::millis(if ms % 3_000 < 500 { 25 } else { 0 });
+    };
+    let lags = [1, 2, 3].map(|seed| worst_lag_of_input(seed, swell));
+    assert!(lags.iter().all(|&it| it < 2.0), "{lags:?}");
+}
+
+#[test]
+fn input_keeps_up_between_distant_origins() {
+    let far = |pair: &mut Pair, _| (pair.latency, pair.loss) = (TimeDelta::millis(150), 0.01);
+    let lags = [1, 2, 3].map(|seed| worst_lag_of_input(seed, far));
+    assert!(lags.iter().all(|&it| it < 3.0), "{lags:?}");
+}
+
+#[test]
+fn the_live_copy_soon_resumes_on_a_route_that_has_become_longer() {
+    let mut pair = Pair::new(1);
+    pair.lead(0);
+    pair.run_ms(5_000);
+    pair.latency = TimeDelta::millis(150);
+    pair.run_ms(20_000);
+    let before = pair.ends[1].followed.len();
+    pair.run_ms(10_000);
+    assert!(pair.ends[1].followed.len() >= before + 95, "{}", pair.ends[1].followed.len() - before);
+}
+
+#[test]
+fn an_origin_that_takes_over_copies_at_once_whatever_its_limit_was_cut_to() {
+    let mut pair = after_a_loss_of_seconds(60);
+    pair.stop_recording();
+    pair.line = Rate::kbps(100);
+    pair.run_ms(8_000);
+    (pair.line, pair.ends[0].line_free) = (Rate::kbps(100_000), pair.now);
+    pair.run_ms(500);
+    pair.lead(0);
+    pair.run_ms(3_000);
+    assert!(pair.ends[1].followed.len() >= 27, "{} of 30", pair.ends[1].followed.len());
+}
+
+#[test]
+fn the_live_copy_makes_up_for_a_short_outage_within_two_seconds() {
+    for outage_ms in [1_000, 2_000, 2_700] {
+        let mut pair = Pair::new(1);
+        pair.lead(0);
+        pair.run_ms(5_000);
+        pair.loss = 1.0;
+        pair.run_ms(outage_ms);
+        pair.loss = 0.0;
+        pair.run_ms(2_000);
+        let (followed, signed) = (pair.ends[1].followed_seqs(), pair.ends[0].labels().len());
+        assert!(
+            followed.len() + 3 >= signed,
+            "{} of {signed} after {outage_ms} ms",
+            followed.len()
+        );
+    }
+}
+
+#[test]
+fn an_origin_that_leaves_says_whether_the_other_has_all_that_it_recorded() {
+    for (wait_ms, has_all) in [(0, false), (2_000, true)] {
+        let mut pair = Pair::new(1);
+        pair.save_input(1);
+        pair.run_ms(5_000);
+        pair.stop_recording();
+        pair.ends[1].copier.on_recorded_all(pair.now);
+        pair.run_ms(wait_ms);
+        let mut net = Notepad::default();
+        pair.ends[1].copier.on_shut_down(pair.now, address(1), &mut net);
+        for bytes in net.unparsed {
+            let Some(TrackerMessage::Copy(packet)) = TrackerMessage::parse(&bytes) else {
+                panic!()
+            };
+            pair.ends[0].receive(pair.now, packet);
+        }
+        assert_eq!(pair.ends[0].copier.has_all_of_one_that_left(), has_all);
     }
 }
 
@@ -423,13 +525,45 @@ fn what_lies_before_a_folders_horizon_is_never_sent() {
 fn a_disk_with_no_room_is_not_whole_and_catches_up_once_it_has_some() {
     let mut pair = after_a_loss_of_seconds(20);
     pair.run_ms(1_000);
-    pair.ends[1].disk.horizon = Horizon::NO_ROOM;
-    pair.run_ms(5_000);
-    assert_eq!(pair.past(1), Past::Partial);
-    pair.ends[1].disk.horizon = Horizon::default();
+    pair.ends[1].disk.is_full = true;
+    let since = pair.now;
+    pair.run_ms(70_000);
+    assert_eq!(pair.past(1), Past::Behind);
+    let claims = |it: &End| {
+        it.copier.is_level_since(since)
+            || it.copier.is_levelling_since(pair.now, pair.now - TimeDelta::secs(5))
+    };
+    assert!(!pair.ends.iter().any(claims));
+    pair.ends[1].disk.is_full = false;
     pair.stop_recording();
     pair.assert_levels_within_s(10);
     assert_eq!(pair.past(1), Past::Whole);
+}
+
+#[test]
+fn what_a_full_disk_has_deleted_in_this_run_is_fetched_again() {
+    let mut pair = Pair::new(1);
+    pair.lead(0);
+    pair.run_ms(20_000);
+    pair.stop_recording();
+    pair.ends[0].disk.retain(|it| !(50..150).contains(&it.label().span.start));
+    pair.run_ms(100);
+    pair.assert_levels_within_s(10);
+}
+
+#[test]
+fn of_two_full_disks_that_each_lack_some_the_one_with_more_answers() {
+    let mut pair = Pair::new(1);
+    pair.loss = 1.0;
+    (0..2).for_each(|side| pair.lead(side));
+    pair.run_ms(5_000);
+    pair.ends[0].signing = None;
+    pair.run_ms(5_000);
+    pair.stop_recording();
+    pair.ends.iter_mut().for_each(|it| it.disk.is_full = true);
+    pair.loss = 0.0;
+    pair.run_ms(10_000);
+    assert_eq!([pair.past(0), pair.past(1)], [Past::Behind, Past::Short]);
 }
 
 #[test]
@@ -483,7 +617,7 @@ fn assert_level_after_faults(seeds: std::ops::Range<u64>, feed_chance: f64) {
                 2 => pair.restart(side, 0),
                 3 => pair.ends[side].is_mute ^= true,
                 4 => pair.ends[side].is_disk_hung ^= true,
-                5 => pair.ends[side].disk.horizon = Horizon::NO_ROOM,
+                5 => pair.ends[side].disk.is_full = true,
                 6 => pair.save_input(side),
                 _ => pair.lead(side),
             }
@@ -493,7 +627,7 @@ fn assert_level_after_faults(seeds: std::ops::Range<u64>, feed_chance: f64) {
         }
         pair.stop_recording();
         for end in &mut pair.ends {
-            (end.is_mute, end.is_disk_hung, end.disk.horizon) = Default::default();
+            (end.is_mute, end.is_disk_hung, end.disk.is_full) = Default::default();
         }
         pair.run_ms(9_000);
         let kept = pair.ends.each_ref().map(End::labels).concat();

@@ -12,14 +12,15 @@ use super::contents::{Contents, Head};
 use super::index::{Entry, Index, Source};
 use super::recent::Recent;
 use crate::clock;
-use crate::log::disk::{Disk, Folder};
+use crate::log::disk::{Disk, Folder, read_past_errors};
 use crate::log::frame::{HEADER_BYTES, pieces, record_len};
+use crate::log::heads::first_keyframes_date;
 
 /// Segments that have been deleted are noticed within this long.
 const LIST_INTERVAL: TimeDelta = TimeDelta::secs(2);
 /// A frame's header and the longest manifest.
 const HEAD_BYTES: usize = 512;
-/// Files' times and signed dates may differ by this much.
+/// A clock that was set may have put dates out of order by this much.
 const DATE_SLACK: Duration = Duration::from_secs(3_600);
 
 pub struct Cursor {
@@ -33,6 +34,8 @@ pub struct Cursor {
     next: Option<(u64, u64)>,
     /// The records of that segment so far.
     heads: Vec<Head>,
+    /// The disk has failed to read some of it.
+    has_failed: bool,
 }
 
 impl Cursor {
@@ -44,6 +47,7 @@ impl Cursor {
             listed: Instant::LONG_AGO,
             next: None,
             heads: Vec::new(),
+            has_failed: false,
         }
     }
 
@@ -77,6 +81,7 @@ impl Cursor {
                     let contents = Contents::beside(folder);
                     if offset == 0 {
                         self.heads.clear();
+                        self.has_failed = false;
                     }
                     match (offset == 0 && segment != newest)
                         .then(|| contents.read(segment, &file))
@@ -84,11 +89,12 @@ impl Cursor {
                     {
                         Some(heads) => heads,
                         None => {
-                            let heads = scan(&file, &mut offset, durable);
+                            let end = file.metadata().map_or(0, |it| it.len()).min(durable);
+                            let heads = scan(&file, &mut offset, end, &mut self.has_failed);
                             self.heads.extend_from_slice(&heads);
-                            // After a failed read, the table would hide the rest for good.
+                            // After a failed read, the table would hide that part for good.
                             let is_whole = file.metadata().is_ok_and(|it| it.len() == offset);
-                            if segment != newest && is_whole {
+                            if segment != newest && is_whole && !self.has_failed {
                                 contents.write(segment, &file, &self.heads);
                             }
                             heads
@@ -134,11 +140,24 @@ impl Cursor {
         (self.segments, self.listed) = (listed, clock::now());
     }
 
-    /// The oldest segment that may have anything of the `window`.
+    /// The oldest segment that may have anything of the `window`, by their signed dates.
     fn first_in(&self, folder: &Folder, window: TimeDelta) -> u64 {
         let window = Duration::from_secs_f64(window.as_secs_f64()) + DATE_SLACK;
-        let since = self.segments.last().and_then(|&it| folder.written_at(it)?.checked_sub(window));
-        self.segments.iter().copied().find(|&it| folder.written_at(it) >= since).unwrap_or(0)
+        let (mut newest, mut first) = (Duration::ZERO, None);
+        for &segment in self.segments.iter().rev() {
+            let file = File::open(folder.path_of(segment)).ok();
+            let Some(date) = file.as_ref().and_then(first_keyframes_date) else { continue };
+            newest = newest.max(date);
+            if date + window > newest {
+                first = None;
+            } else if self.source == Source::Log {
+                return segment;
+            } else {
+                // Copies are in no order, so an older segment may yet have some.
+                first.get_or_insert(segment);
+            }
+        }
+        first.unwrap_or(0)
     }
 }
 
@@ -148,18 +167,16 @@ fn synced_len(file: &File) -> io::Result<u64> {
     file.sync_data().map(|()| len)
 }
 
-/// The records from `offset` that end by `durable`.
-fn scan(file: &File, offset: &mut u64, durable: u64) -> Vec<Head> {
-    let end = file.metadata().map_or(0, |it| it.len()).min(durable).min(u32::MAX.into());
+/// The records from `offset` that end by `end`. What cannot be read is passed over, as damage is.
+fn scan(file: &impl FileExt, offset: &mut u64, end: u64, has_failed: &mut bool) -> Vec<Head> {
+    let end = end.min(u32::MAX.into());
     let (mut found, mut buffer) = (Vec::new(), [0; HEAD_BYTES]);
     while let left @ HEADER_BYTES.. = end.saturating_sub(*offset) as usize {
         let head = &mut buffer[..left.min(HEAD_BYTES)];
-        if file.read_exact_at(head, *offset).is_err() {
-            break;
-        }
+        *has_failed |= !read_past_errors(file, head, *offset);
         let Some(len) = record_len(head) else {
             let mut rest = vec![0; left];
-            let _ = file.read_exact_at(&mut rest, *offset);
+            *has_failed |= !read_past_errors(file, &mut rest, *offset);
             *offset += pieces(&rest).next().map_or(left, |damage| damage.span()) as u64;
             continue;
         };
@@ -181,4 +198,38 @@ fn scan(file: &File, offset: &mut u64, durable: u64) -> Vec<Head> {
 fn is_passing(error: &io::Error) -> bool {
     use rustix::io::Errno;
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+    use crate::log::frame::frame;
+    use crate::samples::generations;
+
+    struct BadSector(Vec<u8>, Range<u64>);
+
+    impl FileExt for BadSector {
+        fn read_at(&self, bytes: &mut [u8], at: u64) -> io::Result<usize> {
+            if at < self.1.end && self.1.start < at + bytes.len() as u64 {
+                return Err(io::Error::from(rustix::io::Errno::IO));
+            }
+            bytes.copy_from_slice(&self.0[at as usize..][..bytes.len()]);
+            Ok(bytes.len())
+        }
+
+        fn write_at(&self, _: &[u8], _: u64) -> io::Result<usize> {
+            unimplemented!()
+        }
+    }
+
+    #[test]
+    fn a_sector_that_cannot_be_read_costs_only_the_record_that_begins_there() {
+        let records = Vec::from_iter(generations("KKKKK").iter().map(|it| frame(&it.to_record())));
+        let (second, bytes) = (records[0].len() as u64, records.concat());
+        let (end, mut has_failed) = (bytes.len() as u64, false);
+        let found = scan(&BadSector(bytes, second..second + 1), &mut 0, end, &mut has_failed);
+        assert_eq!((found.len(), has_failed), (4, true));
+    }
 }

@@ -37,7 +37,7 @@ use self::recent::Recent;
 pub use self::storyline::SAME_KEYFRAME;
 pub use self::track::Group;
 use super::frame::{Piece, pieces};
-use super::{Past, PastWatch};
+use super::{Outlasting, Past, PastWatch};
 use crate::on_demand::OnDemand;
 
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,6 +58,7 @@ struct Shared {
     copy: PastWatch,
     /// What it said before the index last went through the files.
     past: Mutex<Past>,
+    outlasting: Mutex<Option<Outlasting>>,
     follower: OnDemand,
 }
 
@@ -75,13 +76,25 @@ impl Archive {
             begins_s: 0.into(),
             copy,
             past: Past::Behind.into(),
+            outlasting: Mutex::default(),
             follower: OnDemand::default(),
         }))
     }
 
     /// Whether it has all that the other origin has. Until it is loaded, it is behind.
     pub fn past(&self) -> Past {
-        if self.is_loaded() { *self.0.past.lock() } else { Past::Behind }
+        if !self.is_loaded() {
+            return Past::Behind;
+        }
+        // Good news waits until the index has what was copied. Bad news does not wait.
+        let past = match self.0.copy.peek() {
+            lacking @ (Past::Behind | Past::Short) => lacking,
+            Past::Whole | Past::Partial => *self.0.past.lock(),
+        };
+        let outlasting = self.0.copy.outlasting().or(*self.0.outlasting.lock());
+        let is_cut_short =
+            |other: &Outlasting| self.index().span().is_none_or(|it| it.end < other.until);
+        outlasting.filter(|it| past != Past::Behind && is_cut_short(it)).map_or(past, |it| it.past)
     }
 
     /// How far back it may reach.
@@ -194,7 +207,7 @@ fn follow(shared: &Weak<Shared>) {
             shared.index.write().unload();
             return shared.follower.note_end();
         }
-        let past = shared.copy.get();
+        let (past, outlasting) = (shared.copy.get(), shared.copy.outlasting());
         let newest = std::mem::replace(&mut held, shared.recent.lock().newest());
         cursors[0].is_end_unnoted =
             newest.is_some_and(|it| shared.index.read().term_at(it).is_none());
@@ -205,6 +218,7 @@ fn follow(shared: &Weak<Shared>) {
         let begins = shared.index.read().span().map_or(0, |it| it.start.as_millis() / 1_000);
         shared.begins_s.store(begins.try_into().unwrap_or(0), SeqCst);
         *shared.past.lock() = past;
+        *shared.outlasting.lock() = outlasting;
         shared.is_loaded.store(true, SeqCst);
         drop(shared);
         thread::sleep(FOLLOW_INTERVAL);

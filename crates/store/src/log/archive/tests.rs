@@ -46,6 +46,32 @@ fn it_follows_a_growing_log_and_reads_back_what_was_signed() {
 }
 
 #[test]
+fn the_dates_of_files_do_not_matter() {
+    let (data, made) = (tempfile::tempdir().unwrap(), generations("K.K.K."));
+    made.chunks(2).for_each(|group| record(data.path(), group));
+    for segment in 0..2 {
+        let file = File::open(folder_of(data.path(), Source::Log).path_of(segment)).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    let archive = Archive::open(data.path(), key().stream(), HOUR, Default::default());
+    await_groups(&archive, &[(0, 2), (2, 2)]);
+}
+
+#[test]
+fn a_log_that_stops_before_the_other_servers_video_does_is_not_whole() {
+    let (data, copy) = (tempfile::tempdir().unwrap(), PastWatch::default());
+    record(data.path(), &generations("K.K.K."));
+    let archive = Archive::open(data.path(), key().stream(), HOUR, copy.clone());
+    await_groups(&archive, &[(0, 2), (2, 2)]);
+    let end = archive.index().span().unwrap().end;
+    let pasts = [end, end + HOUR].map(|until| {
+        copy.set_outlasting(Some(Outlasting { until, past: Past::Behind }));
+        archive.past()
+    });
+    assert_eq!(pasts, [Past::Whole, Past::Behind]);
+}
+
+#[test]
 fn what_is_written_but_not_synced_is_not_offered() {
     let (data, made) = (tempfile::tempdir().unwrap(), generations("KKKK"));
     record(data.path(), &made[..2]);

@@ -17,11 +17,13 @@ use super::summary::{Summaries, Summary};
 use crate::clock;
 use crate::log::disk::{Disk, Folder};
 use crate::log::frame::{Piece, pieces};
-use crate::log::shelf::{Kind, Shelf};
-use crate::log::trim;
+use crate::log::shelf::{Kind, Shelf, Source};
+use crate::log::{excused, trim};
 
 /// Segments that have been deleted are noticed within this long, or as soon as one is read.
 const LIST_INTERVAL: TimeDelta = TimeDelta::secs(5);
+/// A segment that the disk has failed to read is tried again after this long, since that may pass.
+const REREAD_INTERVAL: TimeDelta = TimeDelta::secs(30);
 
 pub(super) struct Catalogue {
     pub shelf: Shelf,
@@ -29,6 +31,8 @@ pub(super) struct Catalogue {
     summaries: Summaries,
     segments: BTreeMap<u64, Segment>,
     listed: Instant,
+    /// All that [`Self::refresh`] has found it to grow by.
+    pub grown_bytes: u64,
     /// For the log: the first segment that may have more than is durable.
     unsynced_from: Option<u64>,
     is_closed: Arc<AtomicBool>,
@@ -43,6 +47,8 @@ struct Segment {
     is_full: bool,
     /// Kept only while the segment grows, or the other origin wants some of it.
     entries: Option<Vec<Entry>>,
+    /// When the disk failed to read some of it.
+    failed: Option<Instant>,
 }
 
 struct Entry {
@@ -69,6 +75,7 @@ impl Catalogue {
             folder,
             segments: BTreeMap::new(),
             listed: Instant::LONG_AGO,
+            grown_bytes: 0,
             unsynced_from,
             is_closed,
         }
@@ -76,20 +83,31 @@ impl Catalogue {
 
     pub fn add_to(&self, held: &mut Holdings) {
         self.segments.values().for_each(|it| held.merge(&it.summary.held));
+        if self.shelf == (Shelf { kind: Kind::Log, source: Source::Own }) {
+            held.merge(&excused::read(&self.folder));
+        }
     }
 
-    /// The date before which records have been deleted here for room, or 0.
+    /// The date before which retention has deleted records here, or 0.
     pub fn horizon_s(&self) -> u64 {
         if self.shelf.is_copy() {
             return trim::horizon_s(&self.folder);
         }
-        let kept = trim::end_of_deletions(&self.folder).map(|first| self.segments.range(first..));
+        // A full disk deletes from the log too, and that excuses nothing.
+        let first = match self.shelf.kind {
+            Kind::Log => trim::has_retired(&self.folder).then_some(0),
+            Kind::Input | Kind::Reserve => trim::end_of_deletions(&self.folder),
+        };
+        let kept = first.map(|first| self.segments.range(first..));
         kept.into_iter().flatten().find_map(|(_, it)| it.summary.first_s).unwrap_or(0)
     }
 
     pub fn refresh(&mut self) -> io::Result<()> {
         self.list()?;
         let newest = self.segments.keys().next_back().copied();
+        let is_due =
+            |it: &&mut Segment| it.failed.is_some_and(|it| clock::now() - it > REREAD_INTERVAL);
+        self.segments.values_mut().filter(is_due).for_each(|it| *it = Segment::default());
         for (&number, segment) in self.segments.iter_mut().filter(|(_, it)| !it.is_full) {
             if self.is_closed.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::Interrupted.into());
@@ -113,8 +131,10 @@ impl Catalogue {
             match is_unread.then(|| self.summaries.read(number, &file)).flatten() {
                 Some(summary) => segment.summary = summary,
                 None => {
+                    let before = segment.read_bytes;
                     segment.read_on(self.shelf.kind, (&self.folder, number), &file, len)?;
-                    if is_full {
+                    self.grown_bytes += segment.read_bytes - before;
+                    if is_full && segment.failed.is_none() {
                         self.summaries.write(number, &file, &segment.summary);
                         segment.entries = None;
                     }
@@ -161,11 +181,14 @@ impl Catalogue {
                     continue;
                 }
                 let mut framed = vec![0; (bytes.end - bytes.start) as usize];
-                let is_sound = lasting(file.read_exact_at(&mut framed, bytes.start))?.is_some()
-                    && matches!(pieces(&framed).last(), Some(Piece::Record(_)));
+                let is_read = lasting(file.read_exact_at(&mut framed, bytes.start))?.is_some();
+                let is_sound = is_read && matches!(pieces(&framed).last(), Some(Piece::Record(_)));
                 if let Some(found) = is_sound.then(|| parse(label.clone(), framed)).flatten() {
                     *from = Position(number, nth + 1);
                     return Ok(Some(found));
+                }
+                if !is_read {
+                    note_failure(&mut segment.failed, &self.folder.path_of(number));
                 }
                 entries.remove(nth);
                 segment.summary = Summary::default();
@@ -178,7 +201,10 @@ impl Catalogue {
     fn list(&mut self) -> io::Result<()> {
         let newest = self.segments.keys().next_back();
         let has_grown = newest.is_none_or(|it| self.folder.path_of(it.saturating_add(1)).exists());
-        if has_grown || clock::now() - self.listed >= LIST_INTERVAL {
+        // A full disk deletes each segment of the log as the third after it is begun.
+        let has_shrunk =
+            || self.segments.keys().rev().take(4).any(|&it| !self.folder.path_of(it).exists());
+        if has_grown || has_shrunk() || clock::now() - self.listed >= LIST_INTERVAL {
             let listed = lasting(self.folder.list())?.unwrap_or_default();
             let is_there = |number| listed.binary_search_by_key(&number, |it| it.0).is_ok();
             self.segments.retain(|&number, _| is_there(number));
@@ -201,24 +227,41 @@ impl Segment {
     ) -> io::Result<()> {
         let mut bytes = vec![0; len.saturating_sub(self.read_bytes) as usize];
         if lasting(file.read_exact_at(&mut bytes, self.read_bytes))?.is_none() {
+            note_failure(&mut self.failed, &folder.path_of(number));
             // This passes over only the blocks that cannot be read.
             let whole = lasting(folder.read(number))?.unwrap_or_default();
             bytes = whole.get(self.read_bytes as usize..len as usize).unwrap_or_default().into();
         }
         let (entries, mut offset) = (self.entries.get_or_insert_default(), self.read_bytes);
+        let mut sound_from = offset;
         for piece in pieces(&bytes) {
             offset += piece.span() as u64;
+            if !matches!(piece, Piece::Record(_)) {
+                sound_from = offset;
+            }
             if let Piece::Record(record) = piece
                 && let Some(label) = kind.label(record)
             {
-                let start =
-                    if kind == Kind::Log { offset - piece.span() as u64 } else { self.read_bytes };
+                let start = if kind == Kind::Log {
+                    offset - piece.span() as u64
+                } else {
+                    self.read_bytes.max(sound_from)
+                };
                 self.summary.add(&label);
                 entries.push(Entry { label, bytes: start..offset });
                 self.read_bytes = offset;
             }
         }
         Ok(())
+    }
+}
+
+fn note_failure(failed: &mut Option<Instant>, segment: &Path) {
+    if failed.replace(clock::now()).is_none() {
+        tracing::warn!(
+            "Some of {} cannot be read, so that is not copied for now.",
+            segment.display()
+        );
     }
 }
 

@@ -4,6 +4,8 @@
 //! It knows the log and the saved input only by their files, and writes to folders of its own.
 
 mod catalogue;
+#[cfg(test)]
+mod histories;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -17,7 +19,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use swarmcast_proto::copy::{
-    DiskOutcome, DiskTask, Holdings, Horizon, Inventory, Item, Rest, SavedInput, Track,
+    DiskOutcome, DiskTask, Holdings, Horizon, Inventory, Item, Label, Rest, SavedInput, Track,
 };
 use swarmcast_proto::{Generation, Instant, StreamKey, TimeDelta};
 
@@ -83,14 +85,19 @@ impl CopyDisk {
             self.writers.iter_mut().try_for_each(|it| it.recover(&self.data, segment_bytes));
         recovery.unwrap_or_else(|error| self.fail(&error));
         match task {
-            DiskTask::Read { other, most_bytes } => self.read(other, *most_bytes),
+            DiskTask::Read { other, most_bytes } => {
+                self.space.lock().followed.note_partner(&other.held);
+                self.read(other, *most_bytes)
+            }
             DiskTask::Store(items) => {
                 let before = self.inventory()?;
-                if items.is_empty() {
+                if items.is_empty() || before.is_full {
                     return Ok(DiskOutcome::Stored(before));
                 }
-                self.store(items, before, segment_bytes).unwrap_or_else(|error| self.fail(&error));
-                self.inventory().map(DiskOutcome::Stored)
+                let is_stored =
+                    self.store(items, before, segment_bytes).map_err(|it| self.fail(&it)).is_ok();
+                let after = self.inventory()?;
+                Ok(DiskOutcome::Stored(Inventory { is_full: after.is_full || !is_stored, ..after }))
             }
         }
     }
@@ -107,9 +114,17 @@ impl CopyDisk {
             };
             *date_s = catalogue.horizon_s().max(*date_s);
         }
+        // Retention has deleted the starts of sessions, and its horizon is only a whole second.
+        if horizon.input_s > 0 {
+            held.extend_sessions_to_start();
+        }
         let has_room =
             clock::now() - self.failed > RETRY_INTERVAL && self.space.lock().has_room_for_copies();
-        Ok(Inventory { held, horizon: if has_room { horizon } else { Horizon::NO_ROOM } })
+        let is_own_input =
+            |it: &&Catalogue| it.shelf.source == Source::Own && it.shelf.kind != Kind::Log;
+        let saved_bytes =
+            self.catalogues.iter().filter(is_own_input).map(|it| it.grown_bytes).sum();
+        Ok(Inventory { held, horizon, is_full: !has_room, saved_bytes })
     }
 
     fn store(
@@ -120,13 +135,17 @@ impl CopyDisk {
     ) -> io::Result<()> {
         let (mut bytes, mut recent_bytes) = (0, 0);
         for item in items {
-            let label = item.label();
+            let label = exact_label(item);
             if !folder.wants(&label) {
                 continue;
             }
+            let is_in_hole = folder.held.has_later(&label);
             folder.held.insert(&label);
             let (shelf, records) = match item {
                 Item::Generation(generation) => (Shelf::BACKFILL, vec![generation.to_record()]),
+                Item::Input(SavedInput { bytes, .. }) if is_in_hole => {
+                    (Shelf::MENDED, records_in(bytes).map(Vec::from).collect())
+                }
                 Item::Input(SavedInput { is_standbys, bytes, .. }) => {
                     let is_reserve = matches!(label.track, Track::Session { is_reserve: true, .. });
                     let kind = if is_reserve { Kind::Reserve } else { Kind::Input };
@@ -181,6 +200,19 @@ impl CopyDisk {
         }
         self.writers.iter_mut().for_each(ShelfWriter::close);
     }
+}
+
+/// Release 0.7 labels a record of input with all of its session up to there.
+fn exact_label(item: &Item) -> Label {
+    let own = match item {
+        Item::Input(SavedInput { label, bytes, .. })
+            if matches!(label.track, Track::Session { is_reserve: false, .. }) =>
+        {
+            records_in(bytes).last().and_then(|it| Kind::Input.label(it))
+        }
+        _ => None,
+    };
+    own.unwrap_or_else(|| item.label())
 }
 
 fn records_in(framed: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -12,12 +12,12 @@ use crate::log::input::{InputFinding, replay_input};
 use crate::log::{DataFolder, Finding, Log, LogError, copies_in, replay};
 use crate::samples::{generations, key};
 
-const NO_LIMIT: u64 = u64::MAX;
+pub(super) const NO_LIMIT: u64 = u64::MAX;
 /// A sixteenth of it, which is a segment, holds two generations.
-const LIMIT: u64 = 1_200_000;
+pub(super) const LIMIT: u64 = 1_200_000;
 
-struct Server {
-    folder: TempDir,
+pub(super) struct Server {
+    pub folder: TempDir,
     is_standby: bool,
 }
 
@@ -30,15 +30,15 @@ struct Contents {
 }
 
 impl Server {
-    fn pair() -> [Self; 2] {
+    pub fn pair() -> [Self; 2] {
         [false, true].map(|is_standby| Self { folder: tempfile::tempdir().unwrap(), is_standby })
     }
 
-    fn path(&self) -> &Path {
+    pub fn path(&self) -> &Path {
         self.folder.path()
     }
 
-    fn open(&self, retention_bytes: u64) -> (Log, crate::log::input::InputTap) {
+    pub fn open(&self, retention_bytes: u64) -> (Log, crate::log::input::InputTap) {
         let folder = DataFolder::lock(self.path()).unwrap();
         let mut log = Log::open(folder, &key().stream(), retention_bytes).unwrap();
         log.pair_as(self.is_standby);
@@ -47,7 +47,12 @@ impl Server {
     }
 
     /// One run, in which it logs the first origin's generations with these numbers, and saves these `reads`.
-    fn record(&self, retention_bytes: u64, seqs: impl IntoIterator<Item = u32>, reads: &[Vec<u8>]) {
+    pub fn record(
+        &self,
+        retention_bytes: u64,
+        seqs: impl IntoIterator<Item = u32>,
+        reads: &[Vec<u8>],
+    ) {
         let (mut log, tap) = self.open(retention_bytes);
         if !reads.is_empty() {
             let reads = reads.iter().map(|it| Ok(((), it.clone())));
@@ -65,7 +70,7 @@ impl Server {
             let Ok(DiskOutcome::Stored(other)) = ours.perform(&DiskTask::Store(items)) else {
                 panic!()
             };
-            if is_done || batch == batches {
+            if is_done || batch == batches || other.is_full {
                 break;
             }
             let task = DiskTask::Read { other, most_bytes: 100_000 };
@@ -121,7 +126,7 @@ fn generation(seq: u32) -> Generation {
     Generation::sign(manifest, like.bytes().to_vec(), &key())
 }
 
-fn reads(count: u8) -> Vec<Vec<u8>> {
+pub(super) fn reads(count: u8) -> Vec<Vec<u8>> {
     (1..=count).map(|it| vec![it; 30_000]).collect()
 }
 
@@ -260,6 +265,82 @@ fn only_what_an_origin_signed_itself_is_trimmed_for_the_sake_of_its_input() {
     assert_eq!(standby.read(), whole(0..20));
     assert_eq!(origin.fetch(&standby, NO_LIMIT, 1).min(1), 1, "the standby's input");
     assert!(origin.read().log.len() < 10);
+}
+
+#[test]
+fn a_hole_that_a_full_disk_left_is_filled_and_so_is_all_that_is_missing_before_it() {
+    let [origin, standby] = Server::pair();
+    standby.record(NO_LIMIT, 0..20, &[]);
+    [3..8, 8..15, 15..20].into_iter().for_each(|seqs| origin.record(NO_LIMIT, seqs, &[]));
+    crate::log::trim::remove(&mut Folder::new(&origin.path().join("log")), 1).unwrap();
+    assert_eq!((origin.fetch_all(&standby), origin.read()), (10, whole(0..20)));
+}
+
+#[test]
+fn trimming_excuses_only_what_was_trimmed() {
+    let [origin, standby] = Server::pair();
+    standby.record(NO_LIMIT, 0..30, &[]);
+    origin.record(LIMIT * 2, 10..30, &reads(20));
+    Space::new(origin.path(), key().stream(), None, None).trim_all();
+    let kept = origin.read().log;
+    assert!(kept.len() < 10);
+    origin.fetch_all(&standby);
+    assert_eq!(origin.read().log, Vec::from_iter((0..10).chain(kept)));
+}
+
+#[test]
+fn retention_spares_the_window_that_can_be_rewound_though_it_was_copied() {
+    let [origin, standby] = Server::pair();
+    standby.record(NO_LIMIT, 0..12, &[]);
+    origin.fetch(&standby, LIMIT, usize::MAX);
+    let mut log =
+        Log::open(DataFolder::lock(origin.path()).unwrap(), &key().stream(), LIMIT).unwrap();
+    log.spare_window(std::time::Duration::from_secs(60));
+    let reads = reads(60).into_iter().map(|it| Ok(((), it)));
+    log.save_input().save(reads, 0, TsHandling::Carry, false).for_each(drop);
+    drop(log);
+    assert!(origin.bytes() <= LIMIT);
+    assert_eq!(origin.read(), whole(0..12));
+}
+
+#[test]
+fn a_standby_trims_what_it_followed_beside_its_own_input_as_far_as_the_other_holds_it() {
+    let [_, standby] = Server::pair();
+    let (mut log, tap) = standby.open(LIMIT * 5);
+    let mut disk = log.copy_disk().unwrap();
+    (0..20).for_each(|seq| log.record(&[generation(seq)]).unwrap());
+    let mut session =
+        tap.save(reads(60).into_iter().map(|it| Ok(((), it))), 0, TsHandling::Carry, false);
+    for seq in 20..80 {
+        session.next();
+        log.record(&[generation(seq)]).unwrap();
+    }
+    drop((session, log));
+    let mut other = Inventory::default();
+    (0..60).for_each(|seq| other.held.insert(&Item::Generation(generation(seq)).label()));
+    disk.perform(&DiskTask::Read { other, most_bytes: 0 }).unwrap();
+    disk.space.lock().trim_to_the_floor();
+    let left = standby.read().log;
+    assert!((0..20).chain(60..80).all(|it| left.contains(&it)) && !left.contains(&45), "{left:?}");
+}
+
+#[test]
+fn damaged_input_is_mended_from_the_other_folder_wherever_it_lies() {
+    let [origin, standby] = Server::pair();
+    origin.record(NO_LIMIT, [], &reads(6));
+    standby.fetch_all(&origin);
+    let (all, copy) = (sessions_in(origin.path()), copies_in(standby.path()).remove(0));
+    for (folder, place) in [(origin.path(), 100), (origin.path(), 70_000), (&copy, 130_000)] {
+        let segment = folder.join("input/000000000000.rec");
+        crate::log::space::tests::edit(&segment, |bytes| bytes[place] ^= 1);
+    }
+    assert_eq!([origin.fetch_all(&standby), standby.fetch_all(&origin)], [2, 1]);
+    for folder in [origin.path(), &copy] {
+        let intact =
+            input_in(folder).into_iter().filter(|it| matches!(it, InputFinding::Intact(_)));
+        assert_eq!(Vec::from_iter(intact), all);
+    }
+    assert_eq!([origin.fetch_all(&standby), standby.fetch_all(&origin)], [0, 0]);
 }
 
 #[test]

@@ -10,6 +10,7 @@
 
 mod cover;
 mod hls_tap;
+mod mends;
 mod queue;
 mod record;
 mod replay;

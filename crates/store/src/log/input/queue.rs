@@ -89,7 +89,7 @@ pub(super) struct Shared {
 impl Shared {
     /// How far a pipe with no pacing may lead the writer, and so may the log that is made from it.
     /// On a small disk, a log that no cover has reached could otherwise take the room for saving the input.
-    fn most_lead(&self) -> usize {
+    pub fn most_lead(&self) -> usize {
         self.disk_bytes.map_or(QUEUE_BYTES, |it| QUEUE_BYTES.min((it / 32) as usize))
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
+use super::mends::Mends;
 use super::record::{Content, Record, SentAs};
 use super::{reserves_of, segments_of};
 use crate::log::disk::{Disk, Folder};
@@ -78,6 +79,7 @@ fn replay_sessions<E: From<LogError>>(
     }
     // How far each session has got, and whether a gap in it has been accounted for.
     let mut sessions = BTreeMap::<u64, (u64, bool)>::new();
+    let mends = std::cell::LazyCell::new(|| Mends::of(data));
     walk(data, folder, 0..u64::MAX, |step| {
         let (record, place) = match step {
             Step::Record(record, place) => match SentAs::decode(record) {
@@ -93,6 +95,15 @@ fn replay_sessions<E: From<LogError>>(
         let Some(record) = record else { return visit(flawed(Flaw::Unknown)) };
         let is_first = !sessions.contains_key(&record.session.id);
         let (reached, is_excused) = sessions.entry(record.session.id).or_insert((0, true));
+        if record.offset > *reached {
+            for mend in mends.within(record.session.id, *reached..record.offset, is_first) {
+                if mend.offset > *reached && !*is_excused {
+                    visit(flawed(Flaw::InputMissing(mend.offset - *reached)))?;
+                }
+                *reached = mend.end();
+                visit(InputFinding::Intact(mend))?;
+            }
+        }
         if record.content == Content::Unsaved {
             if !std::mem::replace(is_excused, true) || is_first {
                 visit(InputFinding::Unsaved(record.time))?;

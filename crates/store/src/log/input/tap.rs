@@ -37,7 +37,7 @@ impl InputTap {
         handling: TsHandling,
         is_pipe: bool,
     ) -> impl Iterator<Item = I::Item> + use<T, I> {
-        Tapped { reads, tap: self.begin(input, handling), is_pipe, waited: Duration::ZERO }
+        Tapped { reads, tap: self.begin(input, handling), is_pipe, live_bytes: 0.0 }
     }
 
     /// Begins a session of an encoder that is not on air.
@@ -100,8 +100,8 @@ struct Tapped<I> {
     reads: I,
     tap: SessionTap,
     is_pipe: bool,
-    /// How long the writer has kept us waiting in all, since its first bytes.
-    waited: Duration,
+    /// How much a live pipe could have delivered, for the time that it has kept us waiting since its first bytes.
+    live_bytes: f64,
 }
 
 /// Saves one session, which ends when this is dropped.
@@ -159,11 +159,13 @@ impl<T, I: Iterator<Item = io::Result<(T, Vec<u8>)>>> Iterator for Tapped<I> {
         let asked = Instant::now();
         let read = self.reads.next()?;
         if self.tap.offset > 0 {
-            self.waited += asked.elapsed();
+            self.live_bytes += FASTEST_LIVE_BYTES_PER_S * asked.elapsed().as_secs_f64();
         }
         if self.is_pipe {
-            let live_bytes = FASTEST_LIVE_BYTES_PER_S * self.waited.as_secs_f64();
-            self.tap.most_if_live = live_bytes.max(FIRST_BURST_BYTES);
+            // A pause must not license a burst that would fill a small disk before the log is covered.
+            let most_lead = (self.tap.shared.most_lead() as f64).max(FIRST_BURST_BYTES);
+            self.live_bytes = self.live_bytes.min(self.tap.offset as f64 + most_lead);
+            self.tap.most_if_live = self.live_bytes.max(FIRST_BURST_BYTES);
         }
         Some(read.inspect(|(_, bytes)| self.tap.save(bytes)))
     }

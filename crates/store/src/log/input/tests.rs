@@ -73,6 +73,22 @@ fn on_a_small_disk_a_pipe_with_no_pacing_stays_close_to_the_writer() {
 }
 
 #[test]
+fn and_so_it_does_after_a_pause() {
+    let shared = Arc::new(Shared { disk_bytes: Some(32 << 20), ..Shared::default() });
+    let tap = InputTap { shared: shared.clone(), log_segment: 0, feed: None };
+    let pause = |(nth, read)| {
+        thread::sleep(Duration::from_millis(if nth == 1 { 300 } else { 0 }));
+        read
+    };
+    let reads = reads(vec![0; 1 << 18], 24).enumerate().map(pause);
+    let pipe = thread::spawn(move || tap.save(reads, 0, TsHandling::Carry, true).count());
+    while shared.has_room.notify_all() == 0 {
+        assert!(!pipe.is_finished(), "it never waited");
+        thread::yield_now();
+    }
+}
+
+#[test]
 fn so_does_its_log_but_that_of_live_input_never_waits() {
     let shared = Arc::new(Shared { disk_bytes: Some(32 << 20), ..Shared::default() });
     let session = Session { id: 0, input: 0, handling: TsHandling::Carry, log_segment: 0 };

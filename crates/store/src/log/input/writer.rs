@@ -25,6 +25,9 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 /// No encoder has this much more delay than another, so its copy of what went unsaved comes no later.
 const LONGEST_FEED_LAG: TimeDelta = TimeDelta::secs(30);
 
+/// An input that has brought nothing for this long may lack what the other origin signs.
+const LONGEST_SILENCE: Duration = Duration::from_secs(1);
+
 /// The log's side of the saved input.
 pub struct WriterThread {
     shared: Arc<Shared>,
@@ -51,6 +54,8 @@ impl WriterThread {
             offsets: BTreeMap::new(),
             uncovered_below: log_segment,
             open_log_segment: None,
+            followed: BTreeMap::new(),
+            saved_at: None,
             forecaster: Forecaster::new(Instant::now()),
             synced_at: Instant::now(),
             unsynced_bytes: 0,
@@ -95,6 +100,9 @@ struct Writer {
     /// The log's segments below this one may have been made from input that was not saved.
     uncovered_below: u64,
     open_log_segment: Option<u64>,
+    /// The log's latest segments, each with whether all of it so far was followed while input was being saved.
+    followed: BTreeMap<u64, bool>,
+    saved_at: Option<Instant>,
     forecaster: Forecaster,
     synced_at: Instant,
     /// Of the input and the log together.
@@ -196,6 +204,7 @@ impl Writer {
             stretch.segments.append([unsaved_from(saved).encode()])?;
         }
         stretch.segments.append([record.encode()])?;
+        self.saved_at = Some(Instant::now());
         stretch.is_dirty = true;
         stretch.last = (record.content != Content::End).then(|| unsaved_from(record.end()));
         self.offsets.extend(stretch.last.as_ref().map(|it| (it.session.id, it.offset)));
@@ -206,6 +215,13 @@ impl Writer {
         let Sent { run, is_followed, time, open_segment, bytes } = sent;
         self.unsynced_bytes += bytes;
         self.shared.queue.lock().sent_bytes -= bytes;
+        let is_saving = self.saved_at.is_some_and(|it| it.elapsed() < LONGEST_SILENCE);
+        if is_followed && is_saving && !keeps_log {
+            self.followed.entry(open_segment).or_insert(true);
+        } else {
+            // It may be the first of the next segment.
+            self.followed.extend([open_segment, open_segment + 1].map(|it| (it, false)));
+        }
         let has_input = |it: &&mut Stretch| it.segments.next_number() > it.first_segment;
         let stretch = self.stretch.as_mut().filter(has_input).filter(|_| !is_followed);
         if keeps_log || stretch.is_none() {
@@ -237,6 +253,11 @@ impl Writer {
         }
         let written = self.take_written();
         let mut space = self.space.lock();
+        let open = self
+            .followed
+            .split_off(&self.followed.last_key_value().map_or(0, |it| it.0.saturating_sub(1)));
+        let closed = mem::replace(&mut self.followed, open).into_iter();
+        space.followed.beside_input.extend(closed.filter_map(|(number, is)| is.then_some(number)));
         let notices = space.tidy(written);
         self.forecaster.count(space.take_copied_input());
         let (is_full, forecast) =
@@ -303,6 +324,8 @@ impl Writer {
     }
 
     fn stop(&mut self, fault: String) {
+        self.saved_at = None;
+        self.followed.values_mut().for_each(|is_beside_input| *is_beside_input = false);
         self.shared.whole.lock().saved_from = Some(clock::now() + LONGEST_FEED_LAG);
         if let Some(last) = self.stretch.take().and_then(|it| it.last) {
             (self.unnoted_stop, self.is_stop_known) = (Some(last), true);

@@ -23,6 +23,9 @@ struct CopyFolder {
 pub struct Expendable {
     pub log_s: u64,
     pub input_s: u64,
+    /// Generations from this date on can be rewound to. They go only after all other copies, and if `log_s` is due.
+    pub window_s: u64,
+    pub is_log_due: bool,
 }
 
 impl Copies {
@@ -48,6 +51,21 @@ impl Copies {
         self.0.iter().map(|it| bytes_in(it.segments.keys())).sum()
     }
 
+    /// The date of the oldest copied segment that has any of the log's last `window_s`, of the newest that fit in
+    /// so many `bytes`. Our own log's newest segment has the date `own_s`.
+    pub fn window_from(&self, own_s: u64, window_s: u64, mut bytes: u64) -> u64 {
+        let logs = self.0.iter().filter(|it| it.kind == Kind::Log).flat_map(|it| &it.segments);
+        let mut segments = Vec::from_iter(logs.map(|(&(_, len), &date_s)| (date_s, len)));
+        segments.sort_unstable();
+        let start_s = segments.last().map_or(0, |it| it.0).max(own_s).saturating_sub(window_s);
+        let mut from_s = u64::MAX;
+        for &(date_s, len) in segments.iter().rev() {
+            let Some(left) = bytes.checked_sub(len).filter(|_| from_s >= start_s) else { break };
+            (from_s, bytes) = (date_s, left);
+        }
+        from_s
+    }
+
     /// Deletes the oldest segment of reserves, or else the oldest that is `expendable`. Returns its length.
     pub fn remove_oldest(
         &mut self,
@@ -60,14 +78,15 @@ impl Copies {
         });
         let closed = Vec::from_iter(closed);
         let Some(limits) = (!closed.is_empty()).then(expendable) else { return Ok(None) };
+        let is_spared = |kind, date_s| kind == Kind::Log && date_s >= limits.window_s;
         let due = closed.into_iter().filter(|&(kind, date_s, ..)| match kind {
-            Kind::Log => date_s <= limits.log_s,
+            Kind::Log => date_s <= limits.log_s && (limits.is_log_due || !is_spared(kind, date_s)),
             Kind::Input => date_s <= limits.input_s,
             Kind::Reserve => true,
         });
-        let Some((kind, date_s, segment, nth)) =
-            due.min_by_key(|&(kind, date_s, segment, _)| (kind != Kind::Reserve, date_s, segment))
-        else {
+        let Some((kind, date_s, segment, nth)) = due.min_by_key(|&(kind, date_s, segment, _)| {
+            (kind != Kind::Reserve, is_spared(kind, date_s), date_s, segment)
+        }) else {
             return Ok(None);
         };
         self.0[nth].segments.remove(&segment);

@@ -2,18 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
-
-use swarmcast_proto::Manifest;
-use swarmcast_proto::wire::manifest_fields::CLOCK_ZERO_S;
 
 use super::listing::Segment;
 use crate::log::disk::Folder;
-use crate::log::frame::{HEADER_BYTES, Piece, pieces, record_len};
-
-/// A frame's header and the longest manifest.
-const HEAD_BYTES: usize = 512;
+use crate::log::heads::first_keyframes_date;
 
 /// The dates of the log's segments, since 1970. They may be up to a second early.
 #[derive(Default)]
@@ -50,27 +43,5 @@ impl LogDates {
             return *self.0.entry(segment).or_insert(first_keyframes_date(&file));
         }
         self.0[&segment]
-    }
-}
-
-/// Of the records before it, only the heads are read.
-fn first_keyframes_date(segment: &File) -> Option<Duration> {
-    let (mut offset, mut head) = (0, [0; HEAD_BYTES]);
-    loop {
-        let read = segment.read_at(&mut head, offset).ok()?;
-        let len = HEADER_BYTES + record_len(&head[..read])?;
-        if Manifest::of_record(&head[HEADER_BYTES..read]).is_some_and(|it| it.keyframe) {
-            let mut framed = vec![0; len];
-            segment.read_exact_at(&mut framed, offset).ok()?;
-            if let Some(Piece::Record(record)) = pieces(&framed).next() {
-                let manifest = Manifest::of_record(record)?;
-                let zero =
-                    manifest.extensions.value(CLOCK_ZERO_S).unwrap_or(manifest.id.epoch.count);
-                let micros =
-                    zero.checked_mul(1_000_000)?.checked_add_signed(manifest.time.as_micros());
-                return micros.map(Duration::from_micros);
-            }
-        }
-        offset += len as u64;
     }
 }

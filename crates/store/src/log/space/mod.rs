@@ -1,29 +1,31 @@
 //! What may be deleted from a data folder, and when. See journal 1011.
 //!
 //! The only copy of anything goes only for `--retain`. As the disk fills, the log is trimmed where
-//! saved input covers it. After that nothing more is kept: no input is saved, and each new segment
+//! saved input covers it, and then where the other origin holds it. After that nothing more is kept: no input is saved, and each new segment
 //! of the log is deleted once two others follow it.
 
 mod copies;
 #[cfg(test)]
 mod crash_tests;
 mod dates;
+mod followed;
 mod listing;
 mod neighbours;
 mod recording;
 mod short_log;
 mod spare_inodes;
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use swarmcast_proto::StreamKey;
 
+use self::followed::Followed;
 use self::listing::{SHORT_LOG_SEGMENTS, bytes_in};
 use self::neighbours::Neighbours;
 use self::recording::{Recording, Sweep};
@@ -41,6 +43,10 @@ const TRIMMING: &str = "The disk is nearly full, so the log of what was sent is 
     where the saved input has the same video.";
 const TRIMMING_OTHERS: &str = "The disk is full, so the logs of matches that are not on air are being \
     trimmed where their saved input has the same video. That shortens their replays.";
+const TRIMMING_FOLLOWED: &str = "The disk is nearly full, so the log of what the other origin sent is being \
+    trimmed where that one has it. It is copied again once there is room.";
+const NO_RESERVE: &str =
+    "No room can be set aside on the disk, so the broadcast may stop if another program fills it.";
 const SPARING: &str = "The recording has reached --retain, so what encoders in reserve sent is being \
     deleted wherever it has no hole.";
 const RETAINING: &str = "The recording has reached --retain, so its oldest video is being deleted.";
@@ -88,6 +94,7 @@ pub enum Room {
 pub struct Space {
     data: PathBuf,
     recording: Recording,
+    pub followed: Followed,
     retention_bytes: Option<u64>,
     segment_bytes: u64,
     short_log: ShortLog,
@@ -107,7 +114,7 @@ pub struct Space {
     uncounted_bytes: u64,
     /// Of the other origin's new input, copied here since the forecast last took that.
     copied_input_bytes: u64,
-    said: Vec<&'static str>,
+    said: Vec<String>,
     /// How many of those have been handed on.
     told: usize,
 }
@@ -127,6 +134,7 @@ impl Space {
             data: data.into(),
             short_log: ShortLog::recover(&recording.log),
             recording,
+            followed: Followed::default(),
             retention_bytes,
             segment_bytes: share.min(LARGEST_SEGMENT_BYTES),
             has_run_out: false,
@@ -201,18 +209,20 @@ impl Space {
         self.uncounted_bytes += written;
         self.defers_reserve &= written == 0;
         self.retain();
-        let _ = measure(&self.data).map(|capacity| self.keep_room(capacity));
+        if let Some(Err(error)) = measure(&self.data).map(|capacity| self.keep_room(capacity)) {
+            self.say_failure(&error);
+        }
         let told = std::mem::replace(&mut self.told, self.said.len());
-        self.said[told..].iter().map(|&it| it.into()).collect()
+        self.said[told..].to_vec()
     }
 
     fn retain(&mut self) {
         let mut sweep = Sweep::new();
-        // A disk that fails at these fails its writers too, who report it.
         if let Some(limit) = self.retention_bytes
             && self.uncounted_bytes >= self.segment_bytes / 2
         {
-            let _ = self.recording.keep_within(limit, 2 * self.segment_bytes, &mut sweep);
+            let kept = self.recording.keep_within(limit, 2 * self.segment_bytes, &mut sweep);
+            kept.unwrap_or_else(|error| self.say_failure(&error));
             self.has_deleted |= sweep.has_retired || sweep.trimmed_bytes + sweep.spare_bytes > 0;
             if sweep.spare_bytes > 0 {
                 self.say(SPARING);
@@ -255,7 +265,8 @@ impl Space {
     fn trim(&mut self, capacity: Capacity) -> u64 {
         let (mut sweep, goal) = (Sweep::new(), 2 * capacity.floor());
         // If nothing can be deleted, recording must still stop at the floor.
-        let _ = self.recording.trim(goal.saturating_sub(capacity.free), &mut sweep);
+        let trimmed = self.recording.trim(goal.saturating_sub(capacity.free), &mut sweep);
+        trimmed.unwrap_or_else(|error| self.say_failure(&error));
         if sweep.trimmed_bytes > 0 {
             self.say(TRIMMING);
         }
@@ -275,6 +286,13 @@ impl Space {
         }
         if sweep.trimmed_bytes > own_bytes {
             self.say(TRIMMING_OTHERS);
+        }
+        let covered_bytes = sweep.trimmed_bytes;
+        let wanted = needed.saturating_sub(capacity.free + covered_bytes);
+        let trimmed = self.followed.trim(&mut self.recording.log, wanted, &mut sweep.trimmed_bytes);
+        trimmed.unwrap_or_else(|error| self.say_failure(&error));
+        if sweep.trimmed_bytes > covered_bytes {
+            self.say(TRIMMING_FOLLOWED);
         }
         self.has_deleted |= sweep.trimmed_bytes > 0;
         capacity.free + sweep.trimmed_bytes
@@ -300,7 +318,9 @@ impl Space {
         if is_due && is_allowed && !self.defers_reserve && self.reserve.is_none() {
             self.has_had_reserve = true;
             let file = self.reserve.insert(tempfile::tempfile_in(self.recording.log.path())?);
-            rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, reserve_bytes)?;
+            if allocate(file, reserve_bytes).is_err() {
+                self.say(NO_RESERVE);
+            }
         }
         if has_room && !self.defers_reserve {
             self.spare_inodes.hold()?;
@@ -308,9 +328,26 @@ impl Space {
         Ok(())
     }
 
-    fn say(&mut self, news: &'static str) {
-        if !self.said.contains(&news) {
-            self.said.push(news);
+    fn say(&mut self, news: &str) {
+        if !self.said.iter().any(|it| it == news) {
+            self.said.push(news.into());
         }
+    }
+
+    /// A disk that is merely full says so in other ways.
+    fn say_failure(&mut self, error: &io::Error) {
+        if error.kind() != io::ErrorKind::StorageFull {
+            self.say(&format!("Room cannot be made on the disk: {}.", error.kind()));
+        }
+    }
+}
+
+/// Has `file` take so many `bytes` of the disk. Some file systems allocate only what is written.
+fn allocate(file: &mut File, bytes: u64) -> io::Result<()> {
+    match rustix::fs::fallocate(&*file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
+        Err(rustix::io::Errno::OPNOTSUPP) => {
+            io::copy(&mut io::repeat(0xa5).take(bytes), file).map(drop)
+        }
+        outcome => Ok(outcome?),
     }
 }

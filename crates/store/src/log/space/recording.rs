@@ -14,7 +14,7 @@ use crate::log::disk::{Disk, Folder};
 use crate::log::input::{self, Cover, Soundness, Verdict};
 use crate::log::replay::first_run_in;
 use crate::log::shelf::Kind;
-use crate::log::{segments_in, trim};
+use crate::log::{excused, segments_in, trim};
 
 /// Under `--retain` the log keeps at least this much, so that recent renditions export.
 const LEAST_LOG_BYTES: u64 = 128_000_000;
@@ -115,6 +115,11 @@ impl Recording {
         excess = excess.saturating_sub(sweep.spare_bytes);
         let mut reserves = &self.closed_reserves()[..];
         let window_from = self.window_of(&log).first().map_or(u64::MAX, |it| it.0);
+        let window_s = self.rewind_window.filter(|_| excess > 0).map_or(u64::MAX, |window| {
+            let own_s = log.last().and_then(|it| Kind::Log.first_date_s(&self.log, it.0));
+            let bytes = (limit / 16 * 7).saturating_sub(log_bytes);
+            self.copies.window_from(own_s.unwrap_or(0), window.as_secs(), bytes)
+        });
         let (mut log, mut input) = (&log[..], &input[..]);
         while excess > 0 {
             let is_logs_turn = self.expendable(log).first().is_some_and(|&(oldest, _)| {
@@ -132,12 +137,12 @@ impl Recording {
                 let input_s = date_s(Kind::Input, &self.input, input).unwrap_or(u64::MAX);
                 let is_log_spared =
                     log_bytes <= log_share && log.first().is_some_and(|it| it.0 >= window_from);
-                match is_logs_turn {
-                    true => {
-                        Expendable { log_s, input_s: if is_log_spared { u64::MAX } else { log_s } }
-                    }
-                    false => Expendable { log_s: log_s.min(input_s), input_s },
-                }
+                let (log_s, input_s) = match is_logs_turn {
+                    true => (log_s, if is_log_spared { u64::MAX } else { log_s }),
+                    false => (log_s.min(input_s), input_s),
+                };
+                let is_log_due = is_logs_turn || all_but_newest(input).is_empty();
+                Expendable { log_s, input_s, window_s, is_log_due }
             };
             if let Some(len) = self.copies.remove_oldest(expendable)? {
                 (excess, sweep.has_retired) = (excess.saturating_sub(len), true);
@@ -160,6 +165,9 @@ impl Recording {
             };
             let Some(&(number, len)) = all_but_newest(segments).first() else { break };
             trim::remove_oldest(folder, number)?;
+            if is_logs_turn {
+                trim::note_retired(folder);
+            }
             *segments = &segments[1..];
             sweep.has_retired = true;
             excess = excess.saturating_sub(len);
@@ -236,6 +244,8 @@ impl Recording {
                 Verdict::Pending => sweep.is_pending = true,
                 Verdict::Sound => {
                     trim::announce(&self.log);
+                    // A full disk must still be trimmed. The segment is then fetched again, once there is room.
+                    let _ = excused::add(&self.log, number, cover.log.contains(&(number + 1)));
                     match freed == bytes_in(&log[..nth]) {
                         true => trim::remove_oldest(&mut self.log, number)?,
                         false => trim::remove(&mut self.log, number)?,

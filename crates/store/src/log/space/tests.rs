@@ -130,6 +130,11 @@ impl Space {
     pub fn trim_all(&mut self) {
         self.tidy_on(|_| Some(FILLING), 0);
     }
+
+    /// As on one where recording is about to stop.
+    pub fn trim_to_the_floor(&mut self) {
+        self.tidy_on(|_| Some(Capacity { free: FILLING.floor() + 1, ..FILLING }), 0);
+    }
 }
 
 fn files_of(folder: &Folder) -> Vec<PathBuf> {
