@@ -181,6 +181,14 @@ impl Hls {
     pub async fn get(&self, request: &Request<'_>) -> (Response, Option<Class>) {
         let path = request.uri.path().strip_prefix(Self::PREFIX).unwrap_or_default();
         let (folder, name) = path.split_once('/').unwrap_or(("", path));
+        // The edge asks the other server next, and must not wait for this one's copy at each step.
+        let is_outlasted = || self.0.state.archive().is_outlasted();
+        if request.caller.is_edge && is_outlasted() != Some(false) {
+            let _ = once(|| is_outlasted().is_some()).await;
+            if is_outlasted() == Some(true) {
+                return (Refusal::NOT_FOUND.into_response(), None);
+            }
+        }
         if name.ends_with(".m3u8") {
             self.0.state.is_asked.store(true, Ordering::Relaxed);
         }

@@ -114,7 +114,7 @@ impl Levelling {
         let past = if hears_partner { Past::Behind } else { Past::Short };
         // If the copy has compared the two logs, it knows better.
         let is_compared = self.whole_at.is_some() || self.past(hears_partner) == Some(Past::Short);
-        (!is_compared).then_some(Outlasting { until, past })
+        (!is_compared).then_some(Outlasting { until, past, is_billed: !is_bill_due })
     }
 
     /// Collects a thread that has ended, and has one run while it is wanted and `may_run`.
@@ -160,7 +160,10 @@ mod tests {
         it.update(CopyStatus::default(), Some(160), false);
         assert!(!it.is_level());
         let until = TimeDelta::secs(157);
-        assert_eq!(it.outlasting(Some(160), true), Some(Outlasting { until, past: Past::Behind }));
+        assert_eq!(
+            it.outlasting(Some(160), true),
+            Some(Outlasting { until, past: Past::Behind, is_billed: true })
+        );
         it.update(linked(true, false), Some(160), false);
         it.forget();
         assert!(!it.is_level());

@@ -44,7 +44,7 @@ pub struct Folder {
     open: Option<File>,
     ends: EndsFile,
     /// Called when the disk has no room. Returns whether to try again.
-    make_room: Box<dyn Fn() -> bool + Send>,
+    make_room: Box<dyn Fn(&io::Error) -> bool + Send>,
 }
 
 impl Folder {
@@ -55,12 +55,12 @@ impl Folder {
 
     /// The same, for segments that are not the log's.
     pub fn with_extension(path: &Path, extension: &'static str) -> Self {
-        let (ends, make_room) = (EndsFile::beside(path), Box::new(|| false));
+        let (ends, make_room) = (EndsFile::beside(path), Box::new(|_: &_| false));
         Self { path: path.to_owned(), extension, open: None, ends, make_room }
     }
 
     /// Has a write that finds the disk full go on, for as long as `make_room` says that it has.
-    pub fn when_full(&mut self, make_room: impl Fn() -> bool + Send + 'static) {
+    pub fn when_full(&mut self, make_room: impl Fn(&io::Error) -> bool + Send + 'static) {
         self.make_room = Box::new(make_room);
     }
 
@@ -74,7 +74,7 @@ impl Folder {
         loop {
             match attempt(self) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == io::ErrorKind::StorageFull && (self.make_room)() => {}
+                Err(error) if is_want_of_room(&error) && (self.make_room)(&error) => {}
                 outcome => return outcome,
             }
         }
@@ -184,6 +184,11 @@ impl Disk for Folder {
         // An older note is still true, so a failure is no reason to stop publishing.
         let _ = self.ends.write(segment, len);
     }
+}
+
+/// Whether the disk is full, or our share of it is.
+pub fn is_want_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
 fn forget_pages(_file: &File) {

@@ -196,7 +196,7 @@ impl Log {
         let space = Arc::new(Mutex::new(space));
         let (writer, tap) = WriterThread::start(data, space.clone(), self.segments.open_number());
         self.space = Some(space.clone());
-        self.segments.disk_mut().when_full(move || space.lock().make_room());
+        self.segments.disk_mut().when_full(move |error| space.lock().make_room(error));
         self.saved_input = Some(writer);
         let sound = tap.logged_sound();
         recent(&self.folder.path, &self.stream).iter().for_each(|it| sound.note(it.bytes()));

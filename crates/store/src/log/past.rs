@@ -25,6 +25,8 @@ pub struct Outlasting {
     pub until: TimeDelta,
     /// What a log is that stops before then.
     pub past: Past,
+    /// Its bill says so. Otherwise that is yet to come, and it only may have.
+    pub is_billed: bool,
 }
 
 impl PastWatch {

@@ -92,9 +92,22 @@ impl Archive {
             Past::Whole | Past::Partial => *self.0.past.lock(),
         };
         let outlasting = self.0.copy.outlasting().or(*self.0.outlasting.lock());
-        let is_cut_short =
-            |other: &Outlasting| self.index().span().is_none_or(|it| it.end < other.until);
-        outlasting.filter(|it| past != Past::Behind && is_cut_short(it)).map_or(past, |it| it.past)
+        let is_cut_short = |it: &Outlasting| past != Past::Behind && self.ends_before(it.until);
+        outlasting.filter(is_cut_short).map_or(past, |it| it.past)
+    }
+
+    /// Whether the other server is there, and is known to have video after the end of ours. `None` until it is loaded.
+    pub fn is_outlasted(&self) -> Option<bool> {
+        match self.0.copy.outlasting() {
+            Some(Outlasting { until, past: Past::Behind, is_billed: true }) => {
+                self.is_loaded().then(|| self.ends_before(until))
+            }
+            _ => Some(false),
+        }
+    }
+
+    fn ends_before(&self, date: TimeDelta) -> bool {
+        self.index().span().is_none_or(|it| it.end < date)
     }
 
     /// How far back it may reach.

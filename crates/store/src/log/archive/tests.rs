@@ -65,7 +65,7 @@ fn a_log_that_stops_before_the_other_servers_video_does_is_not_whole() {
     await_groups(&archive, &[(0, 2), (2, 2)]);
     let end = archive.index().span().unwrap().end;
     let pasts = [end, end + HOUR].map(|until| {
-        copy.set_outlasting(Some(Outlasting { until, past: Past::Behind }));
+        copy.set_outlasting(Some(Outlasting { until, past: Past::Behind, is_billed: true }));
         archive.past()
     });
     assert_eq!(pasts, [Past::Whole, Past::Behind]);

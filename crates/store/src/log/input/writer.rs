@@ -14,7 +14,7 @@ use super::queue::{Notices, Queue, Sent, Shared, WRITE_INTERVAL};
 use super::record::{Content, Record, SentAs};
 use super::reserves::ReserveWriter;
 use super::{Cover, InputTap, open_segments, segments_of};
-use crate::log::disk::Folder;
+use crate::log::disk::{Folder, is_want_of_room};
 use crate::log::forecast::Forecaster;
 use crate::log::segments::Segments;
 use crate::log::space::{Capacity, Space};
@@ -317,8 +317,8 @@ impl Writer {
     }
 
     fn fail(&mut self, error: &io::Error) {
-        if error.kind() == io::ErrorKind::StorageFull {
-            self.space.lock().note_no_room();
+        if is_want_of_room(error) {
+            self.space.lock().note_no_room(error);
         }
         self.stop(format!("cannot be written ({error})"));
     }

@@ -11,6 +11,7 @@ mod dates;
 mod followed;
 mod listing;
 mod neighbours;
+mod quota;
 mod recording;
 mod short_log;
 mod spare_inodes;
@@ -18,7 +19,7 @@ mod spare_inodes;
 pub(super) mod tests;
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -28,10 +29,11 @@ use swarmcast_proto::StreamKey;
 use self::followed::Followed;
 use self::listing::{SHORT_LOG_SEGMENTS, bytes_in};
 use self::neighbours::Neighbours;
+use self::quota::{Quota, allocate};
 use self::recording::{Recording, Sweep};
 use self::short_log::ShortLog;
 use self::spare_inodes::SpareInodes;
-use super::disk::Disk;
+use super::disk::{Disk, is_want_of_room};
 use super::segments::LARGEST_SEGMENT_BYTES;
 
 /// Room to finish one segment, and for a short log after it.
@@ -103,6 +105,7 @@ pub struct Space {
     /// A file with no name, which is let go if another program fills the disk.
     reserve: Option<File>,
     spare_inodes: SpareInodes,
+    quota: Quota,
     has_had_reserve: bool,
     /// No reserve is taken until something has been written.
     defers_reserve: bool,
@@ -140,6 +143,7 @@ impl Space {
             has_run_out: false,
             reserve: None,
             spare_inodes: SpareInodes::new(data),
+            quota: Quota::default(),
             has_had_reserve: false,
             defers_reserve: false,
             neighbours: None,
@@ -168,7 +172,8 @@ impl Space {
 
     /// Input has found no room at all. What we then free ourselves may put the disk just above its
     /// floor, and saving would resume only to stop again.
-    pub fn note_no_room(&mut self) {
+    pub fn note_no_room(&mut self, error: &io::Error) {
+        self.quota.note(error);
         self.has_run_out = true;
     }
 
@@ -180,7 +185,9 @@ impl Space {
     /// Copies stop well before the log is trimmed, and leave the rest to what only this origin has.
     pub fn has_room_for_copies(&self) -> bool {
         let capacity = Capacity::of(&self.data).ok().flatten();
-        !self.is_full() && capacity.is_none_or(|it| it.free > 3 * it.floor())
+        !self.is_full()
+            && !self.quota.is_reached()
+            && capacity.is_none_or(|it| it.free > 3 * it.floor())
     }
 
     /// So many bytes have been `copied` from the other origin, some of which are its `new_input`.
@@ -238,7 +245,8 @@ impl Space {
 
     /// The log has found no room at all. Returns whether it may now have some, which the input's
     /// writer may have made while the log waited for its turn here.
-    pub fn make_room(&mut self) -> bool {
+    pub fn make_room(&mut self, error: &io::Error) -> bool {
+        self.quota.note(error);
         let had_reserve = self.reserve.take().is_some() | self.spare_inodes.release();
         let _ = Capacity::of(&self.data).ok().flatten().map(|it| self.keep_room(it));
         std::mem::take(&mut self.has_deleted) || had_reserve
@@ -299,8 +307,12 @@ impl Space {
     }
 
     fn keep_room(&mut self, capacity: Capacity) -> io::Result<()> {
-        let (floor, free) = (capacity.floor(), self.trim(capacity));
         let reserve_bytes = RESERVED_SEGMENTS * self.segment_bytes;
+        // The log may find no room while that is being tried, and should then try again.
+        self.has_deleted |= self.quota.try_again(self.recording.log.path(), 2 * reserve_bytes);
+        let capacity =
+            if self.quota.is_reached() { Capacity { free: 0, ..capacity } } else { capacity };
+        let (floor, free) = (capacity.floor(), self.trim(capacity));
         // Our own reserve and short log must not pass for room that somebody has made.
         let has_room = free >= floor + floor / 4 + reserve_bytes;
         let has_run_out = std::mem::take(&mut self.has_run_out);
@@ -336,18 +348,8 @@ impl Space {
 
     /// A disk that is merely full says so in other ways.
     fn say_failure(&mut self, error: &io::Error) {
-        if error.kind() != io::ErrorKind::StorageFull {
+        if !is_want_of_room(error) {
             self.say(&format!("Room cannot be made on the disk: {}.", error.kind()));
         }
-    }
-}
-
-/// Has `file` take so many `bytes` of the disk. Some file systems allocate only what is written.
-fn allocate(file: &mut File, bytes: u64) -> io::Result<()> {
-    match rustix::fs::fallocate(&*file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
-        Err(rustix::io::Errno::OPNOTSUPP) => {
-            io::copy(&mut io::repeat(0xa5).take(bytes), file).map(drop)
-        }
-        outcome => Ok(outcome?),
     }
 }

@@ -235,6 +235,17 @@ fn one_large_batch_is_trimmed_while_the_log_is_still_open() {
 }
 
 #[test]
+fn a_quota_that_is_reached_counts_as_a_full_disk() {
+    let data = tempfile::tempdir().unwrap();
+    fs::create_dir(data.path().join("log")).unwrap();
+    let mut space = Space::new(data.path(), key().stream(), None, None);
+    space.tidy(0);
+    assert!(space.make_room(&io::ErrorKind::QuotaExceeded.into()), "it has a reserve");
+    space.tidy(0);
+    assert!(space.is_full() && !space.has_room_for_copies());
+}
+
+#[test]
 fn retention_spares_the_window_that_can_be_rewound_though_an_earlier_run_has_part_of_it() {
     let logged = |window| {
         let mut data = Data::new();
