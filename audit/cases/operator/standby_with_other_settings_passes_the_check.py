@@ -2,7 +2,7 @@
 (P74, P112).
 
 Each round sets a pair up, checks it, stops the first origin, and tries what a user would. The control's files are
-alike. A round passes if the check fails, or an origin warns, or nothing is harmed. """
+alike. A round passes only if the check fails, an origin warns, and nothing is harmed. """
 
 import time
 
@@ -63,16 +63,14 @@ def attempt(name, standby, harms):
         flush=True,
     )
     wipe("live", "standby")
-    return bool(status or warned), harmed
+    return (bool(status), bool(warned)), harmed
 
 
-if attempt("control", [SHOP, HLS], HARMS) != (False, []):
+if attempt("control", [SHOP, HLS], HARMS) != ((False, False), []):
     failed("the control did not pass")
 rounds = [
     attempt("no seller and no hls on the standby", [], ["buyers are refused", "televisions get nothing"]),
     attempt("a seller dropped only on the origin", [BOTH_SELLERS, HLS], ["a dropped seller's tickets play"]),
 ]
-silent = sum(bool(harmed) and not is_told for is_told, harmed in rounds)
-verdict(
-    silent, f"{silent} of {len(rounds)} unlike pairs passed the check with no warning, and did harm at the takeover"
-)
+silent, harmful = sum(not all(told) for told, _ in rounds), sum(bool(harmed) for _, harmed in rounds)
+verdict(silent or harmful, f"of {len(rounds)} unlike pairs, {silent} went untold, and {harmful} did harm at the takeover")

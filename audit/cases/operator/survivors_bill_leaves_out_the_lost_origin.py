@@ -27,21 +27,17 @@ def match(lost, survivor):
     truth = sum(it.plays()[-1] - it.plays()[0] for it in viewers)
     billed = 3600 * json.loads(at(survivor, f"swarmcast report {DATA} --json"))["viewer_hours"]
     twice = 3600 * json.loads(at(survivor, f"swarmcast report {DATA} {DATA} --json"))["viewer_hours"]
-    table = at(survivor, f"swarmcast report {DATA} 2>&1")
     shown = 3600 * metrics(survivor)["bill_viewer_hours"]
     print(
         f"{lost} is lost: watched {truth:.0f} s, report {billed:.0f} s, dashboard {shown:.0f} s, report of the folder"
         f" named twice {twice:.0f} s"
     )
     wipe("live", "standby")
-    return billed / truth, any(word in table.lower() for word in ("other origin", "standby", "share", "pair"))
+    return min(billed, shown) / truth
 
 
 set_up("live", "standby")
-if match("standby", "live")[0] < 0.8:
+if match("standby", "live") < 0.8:
     failed("the control's bill is short")
-share, says_so = match("live", "standby")
-verdict(
-    share < 0.8 and not says_so,
-    f"the survivor's report has {share:.0%} of the viewer-hours, and says that it is partial: {says_so}",
-)
+share = match("live", "standby")
+verdict(share < 0.8, f"the lower of the survivor's report and dashboard has {share:.0%} of the viewer-hours")

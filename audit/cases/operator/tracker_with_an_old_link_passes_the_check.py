@@ -59,4 +59,4 @@ def attempt(is_old):
 if attempt(False) != (False, True):
     failed("the control did not pass")
 is_told, serves = attempt(True)
-verdict(not is_told and not serves, f"the operator was told: {is_told}; the tracker outlasted the takeover: {serves}")
+verdict(not is_told or not serves, f"the operator was told: {is_told}; the tracker outlasted the takeover: {serves}")

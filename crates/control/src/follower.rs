@@ -1,16 +1,16 @@
 //! Runs a tracker or a relay for every stream of a server, each on a thread. See journal 1234.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{self, Receiver};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use swarmcast_node::clock;
-use swarmcast_proto::{Instant, StreamUrl, TimeDelta};
+use swarmcast_proto::{Instant, StreamKey, StreamUrl, TimeDelta};
 use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
 use crate::directory::{Directory, Entry, Labels};
@@ -168,6 +168,10 @@ pub fn status_line(reading: &Reading) -> String {
 
 /// The latest answers of a server and its standby, each of which is asked on a thread.
 struct Lists {
+    stream: StreamKey,
+    /// Those in our link, and any other that a stream's link has named.
+    servers: BTreeSet<String>,
+    sender: Sender<(String, Result<Vec<Entry>>)>,
     answers: Receiver<(String, Result<Vec<Entry>>)>,
     by_server: BTreeMap<String, Result<Vec<Entry>>>,
 }
@@ -175,15 +179,21 @@ struct Lists {
 impl Lists {
     fn start(link: &StreamUrl) -> Self {
         let (sender, answers) = mpsc::channel();
-        for server in [link.origin.clone()].into_iter().chain(link.standby.clone()) {
-            let (sender, directory) = (sender.clone(), Directory::of(&link.stream));
+        let (servers, by_server) = Default::default();
+        let mut lists = Self { stream: link.stream, servers, sender, answers, by_server };
+        [&link.origin].into_iter().chain(&link.standby).for_each(|it| lists.ask(it.clone()));
+        lists
+    }
+
+    fn ask(&mut self, server: String) {
+        if self.servers.insert(server.clone()) {
+            let (sender, directory) = (self.sender.clone(), Directory::of(&self.stream));
             thread::spawn(move || {
                 while sender.send((server.clone(), directory.fetch(&server))).is_ok() {
                     thread::sleep(ASKING_INTERVAL);
                 }
             });
         }
-        Self { answers, by_server: BTreeMap::new() }
     }
 
     /// Each wanted stream's link, label and audience, by its key. `None` if neither server answers.
@@ -199,6 +209,8 @@ impl Lists {
             let (.., audience) = streams.entry(link.stream.0).or_insert((link, label, 0.0));
             *audience = entry.audience.max(*audience);
         }
+        // Our link may be older than the pair.
+        streams.values().filter_map(|(link, ..)| link.standby.clone()).for_each(|it| self.ask(it));
         self.by_server.values().any(Result::is_ok).then_some(streams)
     }
 

@@ -14,6 +14,7 @@ mod browsers;
 mod directory;
 mod follower;
 mod origin;
+mod origin_names;
 mod own_name;
 mod relay;
 mod report;

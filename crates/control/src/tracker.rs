@@ -2,9 +2,6 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::mpsc::{self, Receiver};
-use std::thread;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
@@ -21,14 +18,12 @@ use swarmcast_server::monitor::{Figure, Reading, Warning};
 use crate::browsers::Renewals;
 use crate::follower::{self, Task};
 use crate::origin::kernel_limit::KernelLimit;
+use crate::origin_names::OriginNames;
 use crate::quantity::{megabits, parse_rate};
 use crate::reporter::Reporter;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 use crate::{address, browsers, link_file, log, reporter, tracker_key};
-
-const LOOKUP_INTERVAL: Duration = Duration::from_secs(10);
-const LOOKUP_RETRY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -173,6 +168,7 @@ fn track_all(
                 });
             if let Some(reading) = reading {
                 own_status.set(&reading, false);
+                own_status.set_warnings(&reading.warnings);
                 status.update(|_| follower::status_line(&reading));
             }
         },
@@ -182,7 +178,7 @@ fn track_all(
 /// One stream's tracker, on its socket.
 struct Tracking {
     driver: Driver<SeparateTracker, WebRtc>,
-    origins: Receiver<(bool, Vec<SocketAddr>)>,
+    origins: OriginNames,
     public_status: PublicStatus,
     is_paid: bool,
     hls: Option<(HlsAdmission, HlsTerms)>,
@@ -197,7 +193,7 @@ impl Tracking {
         public_status: PublicStatus,
     ) -> Result<Self> {
         socket.set_tag(StreamTag::needed_by(link));
-        let origins = find_origins(link, socket.beneath().local_addr()?);
+        let origins = OriginNames::start(link, socket.beneath().local_addr()?);
         let stream = link.stream;
         let started = clock::now();
         let config = TrackerConfig {
@@ -223,9 +219,7 @@ impl Tracking {
         let Self { driver, origins, public_status, is_paid, .. } = self;
         driver.turn(Instant::NEVER, |_, _| {})?;
         public_status.set_trackers(driver.role().tracker_list(), false);
-        origins
-            .try_iter()
-            .for_each(|(standby, found)| driver.role_mut().set_origin(standby, found));
+        origins.update(driver.role_mut());
         if *is_paid != driver.role().is_paid() {
             *is_paid = !*is_paid;
             public_status.set_paid(*is_paid);
@@ -273,35 +267,16 @@ impl Tracking {
         cap: Rate,
         add: impl FnOnce(&mut Reading),
     ) -> Option<Reading> {
-        reporter.update(status, (self.driver.sent(), cap), self.driver.drops(), |_| {
-            let mut reading = reading(self.driver.role());
-            add(&mut reading);
-            self.public_status.set(&reading, false);
-            reading
-        })
+        let reading =
+            reporter.update(status, (self.driver.sent(), cap), self.driver.drops(), |_| {
+                let mut reading = reading(self.driver.role());
+                reading.warnings.extend(self.origins.warning(self.driver.role()));
+                add(&mut reading);
+                self.public_status.set(&reading, false);
+                reading
+            });
+        reading.inspect(|it| self.public_status.set_warnings(&it.warnings))
     }
-}
-
-/// Looks each origin up again and again, on a thread, since a resolver can stall. Each answer says
-/// whether it is the standby's.
-fn find_origins(link: &StreamUrl, bound: SocketAddr) -> Receiver<(bool, Vec<SocketAddr>)> {
-    let (sender, answers) = mpsc::channel();
-    let names = [link.origin.clone()].into_iter().chain(link.standby.clone());
-    for (name, is_standby) in names.zip([false, true]) {
-        let sender = sender.clone();
-        thread::spawn(move || {
-            loop {
-                // A lookup that fails changes nothing.
-                let found = address::resolve(&name, Some(bound));
-                let pause = if found.is_ok() { LOOKUP_INTERVAL } else { LOOKUP_RETRY };
-                if found.is_ok_and(|it| sender.send((is_standby, it)).is_err()) {
-                    return;
-                }
-                thread::sleep(pause);
-            }
-        });
-    }
-    answers
 }
 
 /// What is wrong, and what to do about it.

@@ -51,11 +51,11 @@ impl Ledger {
         self.parts.lock().set(self.id, summary);
     }
 
-    /// What this server answers for, with `counted` for this process. A pair's two shares add up to the bill.
-    pub fn share_with(&self, counted: Summary) -> Summary {
+    /// The [total](Self::total), with `counted` for this process.
+    pub fn total_with(&self, counted: Summary) -> Summary {
         let mut parts = self.parts();
         parts.set(self.id, counted);
-        parts.share_of(self.side)
+        parts.total()
     }
 
     /// What all servers are known to have counted.

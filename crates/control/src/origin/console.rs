@@ -19,6 +19,7 @@ use super::edge::EdgeMeter;
 use super::next_broadcast::OtherOrigin;
 use super::offload::playing_share;
 use super::paid_partner::PaidPartner;
+use super::partners_hls::PartnersHls;
 use super::reload::Reloader;
 use super::trackers::{Roster, TrackerWatch};
 use super::{declared_rates, rewind, screens, standby};
@@ -57,6 +58,7 @@ pub struct Console {
     reloader: Reloader,
     trackers: TrackerWatch,
     paid_partner: Option<PaidPartner>,
+    partners_hls: Option<PartnersHls>,
     renewals: Renewals,
     public_status: PublicStatus,
     readings: Readings,
@@ -70,7 +72,11 @@ impl Console {
         status: Status,
         (reporter, readings): (Reporter, Readings),
         reloader: Reloader,
-        (trackers, paid_partner): (TrackerWatch, Option<PaidPartner>),
+        (trackers, paid_partner, partners_hls): (
+            TrackerWatch,
+            Option<PaidPartner>,
+            Option<PartnersHls>,
+        ),
         renewals: Renewals,
         public_status: PublicStatus,
     ) -> Result<Self> {
@@ -83,6 +89,7 @@ impl Console {
             reloader,
             trackers,
             paid_partner,
+            partners_hls,
             renewals,
             public_status,
             readings,
@@ -100,6 +107,7 @@ impl Console {
         sequel: Sequel<'a>,
     ) -> Result<Option<&'a Inlets>> {
         server.apply(Change::TrackerPolicy(self.trackers.policy()))?;
+        server.apply(Change::TicketIssuers(self.reloader.sellers()))?;
         self.paid_partner.iter().for_each(|it| it.guard(server));
         let mut called = None;
         server.run(|server| {
@@ -145,6 +153,7 @@ impl Console {
         }
         self.status_line.read = Meter::default();
         self.readings.begin_again();
+        self.partners_hls.iter().for_each(|it| it.resume(server));
         self.reloader.begin_again(server)
     }
 
@@ -193,14 +202,25 @@ impl Console {
         self.paid_partner.iter_mut().for_each(|it| it.update(server));
         tell_events(server, &self.status);
         if self.reporter.is_due() {
-            self.report(&server.survey(), &server.snapshot());
+            let (sample, snapshot) = (server.survey(), server.snapshot());
+            if let Some(gateway) = self.renewals.gateway()
+                && let Some(hls) =
+                    self.partners_hls.as_mut().filter(|it| !snapshot.is_active && it.is_wanted())
+            {
+                hls.begin(server, &gateway);
+                self.public_status.serves_hls = true;
+                self.status.note(
+                    "The other origin serves HLS, so this one does too, until it is restarted.",
+                );
+            }
+            self.report(&sample, &snapshot);
         }
     }
 
     fn report(&mut self, sample: &Sample, snapshot: &Snapshot) {
         self.reloader.note_input(snapshot.pipeline.read_bytes);
         let egress = (snapshot.sent, self.reloader.cap());
-        self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
+        let reading = self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
             let mut reading = self.readings.take(snapshot, sample, elapsed);
             self.trackers.read(&mut reading);
             reading.warnings.extend(self.paid_partner.as_ref().and_then(PaidPartner::warning));
@@ -210,6 +230,7 @@ impl Console {
             self.public_status.set(&reading, hears_partner);
             reading
         });
+        reading.inspect(|it| self.public_status.set_warnings(&it.warnings));
         // From the same snapshot, so that the log is never ahead of `/status`.
         let watching = self.readings.tally.watching(snapshot);
         self.status.update(|elapsed| self.status_line.describe(snapshot, watching, elapsed));
@@ -262,8 +283,9 @@ impl Readings {
         self.tally.begin_again();
     }
 
+    /// The whole match's, whichever origin of a pair served it.
     pub fn summary(&self) -> Summary {
-        self.ledger.share_with(self.tally.summary)
+        self.ledger.total_with(self.tally.summary)
     }
 
     /// The last was taken this long ago.

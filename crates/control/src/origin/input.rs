@@ -86,7 +86,7 @@ pub struct Args {
 pub struct EncoderArgs {
     /// Carry MPEG-TS as CMAF and not byte for byte, so that browsers get its captions, cues and languages
     #[arg(long)]
-    repackage: bool,
+    pub repackage: bool,
     /// Take SRT only with AES-GCM, which makes the video harder to alter on its way. The encoder needs
     /// libsrt 1.5.4 or later, built with AES-GCM
     #[arg(long)]
@@ -169,6 +169,11 @@ impl Args {
 
     fn end_after(&self) -> Option<Duration> {
         self.end_after.map(|seconds| Duration::from_secs(seconds.into()))
+    }
+
+    /// Its `--ladder`, to compare with the other origin's.
+    pub fn describe_ladder(&self) -> String {
+        format!("{:?}", self.ladder)
     }
 
     /// Whether the broadcast is for the hls.js loader, and not for our own players.

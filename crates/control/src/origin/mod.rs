@@ -1,7 +1,8 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
+pub mod agreement;
 mod bill_copy;
-mod calls;
+pub mod calls;
 pub mod cap_file;
 pub mod console;
 pub mod dashboard;
@@ -15,11 +16,13 @@ mod next_broadcast;
 mod nginx_limits;
 mod offload;
 mod paid_partner;
+mod partners_hls;
 pub mod reload;
 mod resumed_wait;
 pub mod rewind;
 mod rtp;
 mod screens;
+mod sellers;
 mod server_args;
 mod standby;
 pub mod trackers;
@@ -90,7 +93,10 @@ impl std::ops::Deref for Args {
 impl Args {
     /// `arguments` are those that it was parsed from.
     pub fn settings(&self, arguments: Vec<OsString>) -> Result<Settings> {
-        Ok(Settings::new(self, &self.input.bitrate, self.tickets.load()?.issuers, arguments))
+        let TicketPolicy { required, issuers, .. } = self.tickets.load()?;
+        let (bitrates, issuers) = (&self.input.bitrate, required.then_some(issuers));
+        let settings = Settings::new((self, &self.input.encoders), bitrates, issuers, arguments);
+        Ok(settings.sharing("ladder", self.input.describe_ladder()))
     }
 }
 
@@ -103,8 +109,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     if args.rewind.is_some() && args.input.follows_hls() {
         bail!("players of an HLS input rewind by its own playlist, so leave out --rewind");
     }
-    let tickets = args.tickets.load()?;
-    let settings = Settings::new(args, &args.input.bitrate, tickets.issuers.clone(), arguments);
+    let (mut tickets, settings) = (args.tickets.load()?, args.settings(arguments)?);
     if args.data.join(crate::api::ADDRESS_FILE).exists() {
         bail!("{} belongs to `swarmcast serve`; choose another --data", args.data.display());
     }
@@ -127,14 +132,17 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
         .map(|other| withdrawals::Withdrawals::new(&args.data, other, &key, is_new))
         .transpose()?;
     let (data, withdrawals) = (args.data.clone(), shared.clone());
-    let trackers = trackers::TrackerWatch::start(&link.trackers, move || {
-        shared.as_ref().map_or_else(|| trackers::Withdrawn::in_folder(&data), |it| it.gather())
-    })?;
+    let trackers =
+        trackers::TrackerWatch::start(&link.trackers, args.standby.other(), move || {
+            shared.as_ref().map_or_else(|| trackers::Withdrawn::in_folder(&data), |it| it.gather())
+        })?;
     link_file::write(&args.data, &link)?;
     let host = args.advertised_host(&name);
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let is_standby = args.standby.is_standby();
+    let agreement = settings.agree(args, &key, socket.egress())?;
+    agreement.iter().filter(|_| tickets.required).for_each(|it| tickets.issuers = it.sellers());
     let certificate = args.browsers.certificate(&name, args.domain.acme(&args.data))?;
     let (tls, needs_tickets) = (certificate.tls.clone(), link.paid);
     let max_delay = args.max_delay();
@@ -187,11 +195,14 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     let ledger = bill::open_for_origin(&args.data, args.standby.side())?;
     if let Some((withdrawals, other)) = withdrawals.zip(args.standby.other()) {
         let bill_copy = bill_copy::BillCopy::start(ledger.clone(), other, &key, socket.egress());
-        let callees = calls::Callees(vec![withdrawals.clone(), bill_copy]);
+        let mut callees = calls::Callees(vec![withdrawals.clone(), bill_copy]);
+        agreement.iter().for_each(|it| callees.0.push(it.clone()));
         renewals.gateway().inspect(|it| it.set_api(Arc::new(callees)));
         withdrawals.keep_in_touch(socket.egress());
     }
-    let reloader = Reloader::start(settings, reread, nginx, kernel_limit);
+    let partners_hls = (agreement.clone().filter(|_| !args.edge.hls && !args.input.follows_hls()))
+        .map(|it| partners_hls::PartnersHls::new(it, (&link, &key), &args.data, &objects));
+    let reloader = Reloader::start((settings, agreement), reread, nginx, kernel_limit);
     let public_status = objects.status.clone();
     let server_of = |log, ingest, socket| -> Result<Server> {
         let parts = Parts {
@@ -211,7 +222,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
         Ok(server)
     };
     let readings = Readings::new(ledger, args.dashboard.prices, &args.data);
-    let watches = (trackers, paid_partner);
+    let watches = (trackers, paid_partner, partners_hls);
     let mut console =
         Console::new(status, (reporter, readings), reloader, watches, renewals, public_status)?;
     // It is dropped before the console, which must tell what closing its log finds.

@@ -4,19 +4,22 @@
 
 use std::collections::VecDeque;
 use std::ffi::OsString;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 use std::{io, thread};
 
 use anyhow::{Result, anyhow, bail};
-use swarmcast_node::clock;
-use swarmcast_proto::{Instant, IssuerKey, Rate};
+use swarmcast_node::{Egress, clock};
+use swarmcast_proto::{Instant, IssuerKey, Rate, SigningKey, TimeDelta};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 use swarmcast_server::{Change, Server};
 
 use super::ServerArgs;
+use super::agreement::{Agreement, Shared};
 use super::declared_rates;
 use super::edge::NginxFile;
+use super::input::EncoderArgs;
 use super::kernel_limit::KernelLimit;
 use super::rtp::Rtp;
 use super::when_full::WhenFull;
@@ -41,29 +44,69 @@ pub struct Settings {
     when_full: WhenFull,
     bitrates: Vec<Rate>,
     edge_budget: Option<Rate>,
-    issuers: Vec<IssuerKey>,
     rtp: Rtp,
+    /// What the other origin of a pair must have too.
+    shared: Shared,
     /// The arguments that count only at a start.
     others: Vec<OsString>,
 }
 
 impl Settings {
+    /// A free stream has no `issuers`.
     pub fn new(
-        args: &ServerArgs,
+        (args, encoders): (&ServerArgs, &EncoderArgs),
         bitrates: &[Rate],
-        issuers: Vec<IssuerKey>,
+        issuers: Option<Vec<IssuerKey>>,
         mut others: Vec<OsString>,
     ) -> Self {
         others.retain(|it| !LIVE_OPTIONS.iter().any(|live| it.to_string_lossy().starts_with(live)));
+        let (edge, mut trackers) = (&args.edge, args.trackers.clone());
+        trackers.sort();
+        let options = [
+            ("edge", edge.edge.clone().unwrap_or_default()),
+            ("second-edge", edge.second_edge.clone().unwrap_or_default()),
+            ("edge-budget", edge.edge_budget.unwrap_or_default().as_kbps().to_string()),
+            ("hls", edge.hls.to_string()),
+            ("hls-outside-budget", edge.hls_outside_budget.to_string()),
+            ("tracker", trackers.join(",")),
+            ("rewind", args.rewind.map_or(0, TimeDelta::as_millis).to_string()),
+            ("max-delay", args.max_delay.to_string()),
+            ("when-full", (args.when_full == WhenFull::Soften).to_string()),
+            ("rtp", (args.rtp as u8).to_string()),
+            ("repackage", encoders.repackage.to_string()),
+        ];
         Self {
+            shared: Shared {
+                options: options.map(|(name, value)| (name.into(), value)).into(),
+                issuers,
+            },
             cap: args.cap,
             when_full: args.when_full,
             bitrates: bitrates.into(),
             edge_budget: args.edge.edge_budget,
-            issuers,
             rtp: args.rtp,
             others,
         }
+    }
+
+    /// With one more option that the other origin must have too.
+    pub fn sharing(mut self, name: &str, value: String) -> Self {
+        self.shared.options.insert(name.into(), value);
+        self
+    }
+
+    /// Begins to compare them with the other origin's, if `args` name one.
+    pub fn agree(
+        &self,
+        args: &ServerArgs,
+        key: &SigningKey,
+        egress: &Egress,
+    ) -> Result<Option<Arc<Agreement>>> {
+        let (own, is_standby) = ((&*args.data, self.shared.clone()), args.standby.is_standby());
+        args.standby
+            .other()
+            .map(|it| Agreement::start(own, (it, is_standby), key, egress))
+            .transpose()
     }
 
     /// The name of an option that differs and needs a restart. Its value may be a secret.
@@ -126,6 +169,9 @@ impl Target for Server {
 
 pub struct Reloader {
     current: Settings,
+    agreement: Option<Arc<Agreement>>,
+    /// The sellers that the server has been told to accept. `None` on a free stream.
+    sellers: Option<Vec<IssuerKey>>,
     changes: Receiver<Result<Settings, String>>,
     nginx: Option<NginxFile>,
     kernel_limit: KernelLimit,
@@ -137,7 +183,7 @@ pub struct Reloader {
 impl Reloader {
     /// Reads on a thread of its own, because a disk can stall.
     pub fn start(
-        current: Settings,
+        (current, agreement): (Settings, Option<Arc<Agreement>>),
         reread: Reread,
         nginx: Option<NginxFile>,
         kernel_limit: KernelLimit,
@@ -155,7 +201,23 @@ impl Reloader {
                 last = read;
             }
         });
-        Self { current, changes, nginx, kernel_limit, input: InputRate::default(), warning: None }
+        let (input, sellers) = (InputRate::default(), sellers_in_force(&current, &agreement));
+        Self { current, agreement, sellers, changes, nginx, kernel_limit, input, warning: None }
+    }
+
+    /// The sellers to accept. Give them to the server before it runs.
+    pub fn sellers(&self) -> Vec<IssuerKey> {
+        self.sellers.clone().unwrap_or_default()
+    }
+
+    fn follow_sellers(&mut self, server: &mut impl Target, status: &Status) -> io::Result<()> {
+        let sellers = sellers_in_force(&self.current, &self.agreement);
+        if let Some(new) = sellers.clone().filter(|_| sellers != self.sellers) {
+            status.note(format!("Sellers whose tickets are now good: {}.", new.len()));
+            server.apply(Change::TicketIssuers(new))?;
+            self.sellers = sellers;
+        }
+        Ok(())
     }
 
     /// This many bytes have come in so far. Call it about once a second.
@@ -166,12 +228,10 @@ impl Reloader {
     /// Gives a new `server` the settings that are in force.
     pub fn begin_again(&mut self, server: &mut impl Target) -> Result<()> {
         self.input.readings.clear();
-        let Settings { cap, when_full, bitrates, edge_budget, issuers, rtp, .. } =
-            self.current.clone();
+        let Settings { cap, when_full, bitrates, edge_budget, rtp, .. } = self.current.clone();
         let changes = [
             Change::Cap(cap),
             Change::WhenFull(when_full.into()),
-            Change::TicketIssuers(issuers),
             Change::Rtp(rtp.into()),
             Change::Bitrates(bitrates),
         ];
@@ -185,6 +245,11 @@ impl Reloader {
 
     /// Applies all of a change, or none of it.
     pub fn update(&mut self, server: &mut impl Target, status: &Status) {
+        if self.agreement.as_ref().is_some_and(|it| it.take_news())
+            && let Err(error) = self.follow_sellers(server, status)
+        {
+            tracing::warn!("The other origin's sellers could not be taken on: {error}");
+        }
         let Ok(change) = self.changes.try_recv() else { return };
         let applied =
             change.map_err(|it| anyhow!(it)).and_then(|it| self.apply(it, server, status));
@@ -220,17 +285,14 @@ impl Reloader {
             server.apply(Change::EdgeBudget(budget))?;
             thread::spawn(move || nginx.rewrite(budget));
         }
-        if new.issuers != self.current.issuers {
-            server.apply(Change::TicketIssuers(new.issuers.clone()))?;
-            status.note(format!("Sellers whose tickets are now good: {}.", new.issuers.len()));
-        }
         if new.rtp != self.current.rtp {
             server.apply(Change::Rtp(new.rtp.into()))?;
             status.note(format!("RTP is now used by {}.", new.rtp.users()));
         }
         server.apply(Change::Bitrates(new.bitrates.clone()))?;
+        self.agreement.iter().for_each(|it| it.set(new.shared.clone()));
         self.current = new;
-        Ok(())
+        Ok(self.follow_sellers(server, status)?)
     }
 
     pub fn read(&self, reading: &mut Reading) {
@@ -239,13 +301,17 @@ impl Reloader {
         reading.figures.push(Figure::new("softens_when_full", help, f64::from(softens)));
         reading.warnings.extend(self.warning.clone());
         reading.warnings.extend(self.kernel_limit.warning());
+        let is_paid = self.sellers.is_some();
+        reading.warnings.extend(self.agreement.as_ref().and_then(|it| it.warning(is_paid)));
     }
+}
+
+fn sellers_in_force(own: &Settings, pair: &Option<Arc<Agreement>>) -> Option<Vec<IssuerKey>> {
+    own.shared.issuers.clone().map(|listed| pair.as_ref().map_or(listed, |it| it.sellers()))
 }
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::TimeDelta;
-
     use super::*;
 
     #[test]

@@ -61,6 +61,7 @@ impl TrackerWatch {
     /// Follows the `names` in the link and the keys that are `withdrawn`, on threads, since a resolver or a disk can stall.
     pub fn start(
         names: &[String],
+        other_origin: Option<String>,
         mut withdrawn: impl FnMut() -> Withdrawn + Send + 'static,
     ) -> Result<Self> {
         let at_once = |name: &String| (name.clone(), Vec::from_iter(name.parse().ok()));
@@ -69,6 +70,7 @@ impl TrackerWatch {
         at_start.trouble.map_or(Ok(()), Err)?;
         let policy = TrackerPolicy {
             named,
+            other_origin,
             withdrawn: Vec::from_iter(at_start.ids),
             is_catching_up: at_start.is_catching_up,
         };

@@ -26,6 +26,8 @@ use super::store::Store;
 use super::streams::{Stream, Streams};
 use super::{deletions, description, tickets};
 use crate::directory::{self, Directory};
+use crate::origin::agreement;
+use crate::origin::calls::Callees;
 
 const OPENAPI: &str = include_str!("openapi.json");
 const OPENAPI_PATH: &str = "/api/openapi.json";
@@ -49,6 +51,8 @@ pub struct Api {
     pub host: OnceLock<Arc<Host>>,
     pub streams: OnceLock<Mutex<Streams>>,
     pub directory: OnceLock<Directory>,
+    /// What answers the other server about settings, once this one has caught up.
+    pub callees: OnceLock<Callees>,
 }
 
 /// A change that is on disk, and how it left its stream.
@@ -96,6 +100,10 @@ impl gateway::Api for Api {
                 Some(_) => Err(ApiResponse::error(401, "the link is another server's")),
                 None => Err(ApiResponse::error(503, "it is catching up")),
             },
+            (agreement::PATH, _) => match self.callees.get() {
+                Some(callees) => callees.admit(request),
+                None => Err(ApiResponse::error(503, "it is catching up")),
+            },
             _ if !is_private => Err(ApiResponse::error(
                 403,
                 "others can read a token that is sent by plain HTTP; use https://, or call from the server's own machine",
@@ -109,7 +117,10 @@ impl gateway::Api for Api {
     }
 
     fn respond(&self, request: &ApiRequest, body: &[u8]) -> ApiResponse {
-        self.route(request, body).unwrap_or_else(|error| error)
+        match self.callees.get().filter(|_| request.uri.path() == agreement::PATH) {
+            Some(callees) => callees.respond(request, body),
+            None => self.route(request, body).unwrap_or_else(|error| error),
+        }
     }
 
     fn is_behind(&self) -> bool {

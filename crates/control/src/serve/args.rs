@@ -31,12 +31,17 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn issuers(&self) -> Result<Vec<IssuerKey>> {
+    fn issuers(&self) -> Result<Vec<IssuerKey>> {
         self.ticket_issuers.iter().map(|path| ticket::read_issuer(path)).collect()
     }
 
     /// `arguments` are those that it was parsed from.
     pub fn settings(&self, arguments: Vec<OsString>) -> Result<reload::Settings> {
-        Ok(reload::Settings::new(&self.server, &[], self.issuers()?, arguments))
+        Ok(reload::Settings::new(
+            (&self.server, &self.encoders),
+            &[],
+            Some(self.issuers()?),
+            arguments,
+        ))
     }
 }

@@ -61,6 +61,7 @@ pub use self::store::bills_in;
 use self::streams::Streams;
 use crate::browsers::Renewals;
 use crate::directory::{Directory, line_to};
+use crate::origin::calls::Callees;
 use crate::origin::cap_file::CapFile;
 use crate::origin::kernel_limit::KernelLimit;
 use crate::origin::reload::{self, Reloader, Target};
@@ -91,8 +92,7 @@ const TURN: Duration = Duration::from_millis(100);
 
 /// `arguments` are those that `args` was parsed from.
 pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) -> Result<()> {
-    let (issuers, stop) = (args.issuers()?, Stop::for_server()?);
-    let settings = reload::Settings::new(&args.server, &[], issuers.clone(), arguments);
+    let (settings, stop) = (args.settings(arguments)?, Stop::for_server()?);
     let (mut front, kernel_limit) = Front::open(&args)?;
     let api = front.api.clone();
     while api.pair.as_ref().is_some_and(|pair| !pair.has_caught_up()) {
@@ -104,13 +104,18 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) ->
     }
 
     let (host, nginx) = front.host(args)?;
-    let mut reloader = Reloader::start(settings, reread, nginx, kernel_limit);
+    let egress = front.port.lock().egress().clone();
+    let agreement = settings.agree(&host.args.server, &host.secret.server_key(), &egress)?;
+    api.callees.get_or_init(|| Callees(agreement.iter().map(|it| it.clone() as _).collect()));
+    let mut reloader = Reloader::start((settings, agreement), reread, nginx, kernel_limit);
     let host = Arc::new(host);
+    let mut summaries = overview::Summaries::load(&host);
     let mut streams = Streams::new(host.clone());
-    streams.apply(Change::TicketIssuers(issuers))?;
+    streams.apply(Change::TicketIssuers(reloader.sellers()))?;
     let (data, store) = (host.args.server.data.clone(), host.store.clone());
     let withdrawn = move || withdrawals::gather(&data, &store);
-    let mut trackers = TrackerWatch::start(&front.link.trackers, withdrawn)?;
+    let other = host.args.server.standby.other();
+    let mut trackers = TrackerWatch::start(&front.link.trackers, other, withdrawn)?;
     streams.apply(Change::TrackerPolicy(trackers.policy()))?;
     streams.hears_partner = api.pair.as_ref().is_some_and(|it| it.is_heard());
     streams.update()?;
@@ -131,7 +136,7 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) ->
         trackers.update(&mut *streams);
         reloader.update(&mut *streams, &front.status);
         front.report(|| {
-            let mut reading = overview::reading(&streams);
+            let mut reading = overview::reading(&streams, &mut summaries);
             trackers.read(&mut reading);
             reloader.read(&mut reading);
             reading
@@ -226,6 +231,7 @@ impl Front {
             host: OnceLock::new(),
             streams: OnceLock::new(),
             directory: OnceLock::new(),
+            callees: OnceLock::new(),
         });
         gateway.set_api(api.clone());
         api.clone().watch_for_pauses();
@@ -309,6 +315,7 @@ impl Front {
         if let Some(reading) = reading {
             self.public_status
                 .set(&reading, self.api.pair.as_ref().is_some_and(|it| it.is_heard()));
+            self.public_status.set_warnings(&reading.warnings);
             self.status.update(|_| overview::status_line(&reading));
         }
         Ok(())

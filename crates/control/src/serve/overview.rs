@@ -1,14 +1,32 @@
 //! The whole server's reading, made of its streams'.
 
+use std::collections::BTreeMap;
+
 use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
+use super::catalogue::StreamId;
+use super::host::Host;
+use super::removed_bills;
 use super::state::State;
 use super::streams::Streams;
 use crate::bill::summary::Summary;
 use crate::directory::Labels;
 use crate::reporter::rate;
 
-pub fn reading(streams: &Streams) -> Reading {
+/// Each match's last summary. Those that have been removed stay, since what they played and saved does.
+pub struct Summaries(BTreeMap<StreamId, Summary>);
+
+impl Summaries {
+    /// With those that were removed before this run.
+    pub fn load(host: &Host) -> Self {
+        let list = host.store.read();
+        let removed = removed_bills::all_in(&host.args.server.data, &list)
+            .inspect_err(|error| tracing::warn!("The totals leave out removed matches: {error:#}"));
+        Self(removed.into_iter().flatten().map(|(id, bill)| (id.clone(), bill.total())).collect())
+    }
+}
+
+pub fn reading(streams: &Streams, Summaries(summaries): &mut Summaries) -> Reading {
     let prices = streams.host.args.server.dashboard.prices;
     let labels = Labels::among(streams.listed().map(|(id, it)| it.record.label(id)));
     let rows = Vec::from_iter(streams.listed().map(|(id, stream)| {
@@ -73,8 +91,8 @@ pub fn reading(streams: &Streams) -> Reading {
         let help = "1 if each server has every recording that the other has";
         Figure::new("folders_level", help, f64::from(u8::from(is_level)))
     }));
-    let summaries = Vec::from_iter(streams.listed().map(|(_, it)| it.summary()));
-    figures.extend(Summary::figures_of_all(&summaries, prices));
+    summaries.extend(streams.listed().map(|(id, it)| (id.clone(), it.summary())));
+    figures.extend(Summary::figures_of_all(&Vec::from_iter(summaries.values().copied()), prices));
     // Much of a booking is not sent in a quiet passage, so the traffic alone would not show this.
     let has_queue = running().any(|it| it.figure("queued_viewers") > Some(0.0));
     let cap_booked = (has_queue && booked >= streams.host.budget.cap()).then(|| Warning {

@@ -129,6 +129,7 @@ impl Worker {
                 idle_bill.close();
                 socket = self.serve(socket, &mut cause, &mut idle_bill.tally)?;
                 *self.report.lock() = Report::default();
+                self.objects.status.set_warnings(&[]);
             } else {
                 // The call that wakes it goes unanswered, and is soon repeated.
                 socket.wait(LONGEST_WAIT)?;
@@ -254,6 +255,7 @@ impl Worker {
             || snapshot.trackers.iter().any(|it| it.is_alive && it.viewers > 0);
         let partner = snapshot.partner.as_ref();
         self.objects.status.set(&reading, partner.is_some_and(|it| it.is_heard));
+        self.objects.status.set_warnings(&reading.warnings);
         cause.wanted_here = cause.wanted_here.max(Some(if is_in_use {
             clock::now()
         } else {

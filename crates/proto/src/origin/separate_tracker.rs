@@ -126,6 +126,11 @@ impl SeparateTracker {
         self.origins[usize::from(standby)].addresses = addresses;
     }
 
+    /// What the other origin has said that the origin in the link, or its `standby`, is called.
+    pub fn name_of_origin(&self, standby: bool) -> Option<&str> {
+        self.origins[usize::from(!standby)].terms.as_ref()?.other_origin.as_deref()
+    }
+
     /// Whether it asks for passes.
     pub fn is_paid(&self) -> bool {
         self.frontend.is_paid()

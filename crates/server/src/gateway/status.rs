@@ -14,7 +14,7 @@ use swarmcast_proto::wire::TrackerList;
 use super::Response;
 use super::refusal::NEVER_KEEP;
 use super::tracker_list::ServedList;
-use crate::monitor::Reading;
+use crate::monitor::{Reading, Warning};
 
 /// Enough of the stream key for a page to recognise its own broadcast, and too little to make a link from.
 const STREAM_BYTES: usize = 4;
@@ -26,6 +26,8 @@ pub struct PublicStatus {
     /// It is the whole server's, so a [sibling](Self::sibling) only reads it.
     lacks_kernel_limit: Arc<AtomicBool>,
     is_sibling: bool,
+    /// The codes of the warnings in force: the whole server's, and then a sibling's own.
+    warnings: [Arc<Mutex<Vec<&'static str>>>; 2],
     candidates: Arc<Mutex<Vec<SocketAddr>>>,
     stream: String,
     is_over: Arc<AtomicBool>,
@@ -45,7 +47,7 @@ pub struct PublicStatus {
 
 impl PublicStatus {
     pub(super) const PATH: &str = "/status";
-    /// The code of the one warning that the status passes on.
+    /// The code of a warning that the status also has as a flag, for releases up to 0.7.
     pub const NO_KERNEL_LIMIT: &str = "no_kernel_limit";
 
     /// For a server of the broadcast with this `link`.
@@ -59,6 +61,7 @@ impl PublicStatus {
         Self {
             lacks_kernel_limit: self.lacks_kernel_limit.clone(),
             is_sibling: true,
+            warnings: [self.warnings[0].clone(), Arc::default()],
             candidates: self.candidates.clone(),
             is_standby: self.is_standby,
             ..Self::of(link)
@@ -101,6 +104,12 @@ impl PublicStatus {
             "version": env!("CARGO_PKG_VERSION"),
         });
         *self.body.lock() = Some(status);
+    }
+
+    /// These are the warnings in force. Only their codes are made public.
+    pub fn set_warnings(&self, warnings: &[Warning]) {
+        *self.warnings[usize::from(self.is_sibling)].lock() =
+            warnings.iter().map(|it| it.code).collect();
     }
 
     /// Has the next status say that the stream is over.
@@ -162,6 +171,7 @@ impl PublicStatus {
     pub(super) fn get(&self) -> Result<Response, StatusCode> {
         let mut body = self.body.lock().clone().ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
         body[Self::NO_KERNEL_LIMIT] = self.lacks_kernel_limit.load(Ordering::Relaxed).into();
+        body["warnings"] = self.warnings.iter().flat_map(|it| it.lock().clone()).collect();
         json(StatusCode::OK, body.to_string().into())
     }
 }

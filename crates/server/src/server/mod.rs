@@ -384,6 +384,11 @@ impl Server {
         }
     }
 
+    /// Begins to serve HLS, which it was not started with.
+    pub fn serve_hls(&mut self, hls: crate::gateway::Hls) {
+        self.pipeline.add_hls(hls, &mut self.driver);
+    }
+
     /// The socket, whose public addresses can change.
     pub fn socket_mut(&mut self) -> &mut WebRtc {
         self.driver.socket_mut()

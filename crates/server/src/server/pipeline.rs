@@ -8,7 +8,7 @@ use swarmcast_proto::{Heights, MAX_RENDITIONS, Origin, Rate, Role};
 use super::arrivals::Arrivals;
 use super::backlog::{Backlog, Polled};
 use super::snapshot::{DeclaredRate, PipelineSnapshot};
-use crate::gateway::{HlsPackager, Objects};
+use crate::gateway::{Hls, HlsPackager, Objects};
 use crate::ingest::{LadderSequel, LogLag, Schedule};
 use crate::log::{DiskWatch, LogError, Past};
 use crate::rewind::Rewind;
@@ -271,6 +271,12 @@ impl Pipeline {
         if self.ingest.as_ref().is_some_and(Ingest::has_live_subtitles) {
             self.hls.iter().for_each(HlsPackager::note_live_subtitles);
         }
+    }
+
+    /// The same on air.
+    pub(super) fn add_hls(&mut self, hls: Hls, driver: &mut Driver<Origin, WebRtc>) {
+        self.objects.hls = Some(hls);
+        self.start_hls(driver);
     }
 
     /// See [`HlsPackager::is_awaited`].

@@ -21,6 +21,8 @@ const STRANGERS_PER_SEC: f32 = 50.0;
 /// Whom an origin takes for its trackers, besides the holders of its [`TrackerKey`]s.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TrackerPolicy {
+    /// The other origin's `HOST:PORT`. Trackers are told it, since their links may be older than the pair.
+    pub other_origin: Option<String>,
     /// The trackers in the link, in its order, each with its addresses. On a free stream, whoever
     /// receives at one of those needs no key.
     pub named: Vec<(String, Vec<SocketAddr>)>,

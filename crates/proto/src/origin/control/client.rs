@@ -250,7 +250,7 @@ impl OriginClient {
         *part = Some(bytes);
         if parts.iter().all(Option::is_some) {
             let bytes = Vec::from_iter(parts.drain(..).flatten().flatten());
-            self.terms = postcard::from_bytes(&bytes).ok();
+            self.terms = Terms::from_bytes(&bytes);
             (self.terms_version, self.has_new_terms) = (version, true);
         }
     }

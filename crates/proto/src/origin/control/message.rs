@@ -149,6 +149,22 @@ pub(in crate::origin) struct Terms {
     pub list: Vec<u8>,
     /// On a paid stream.
     pub passes: Option<PassTerms>,
+    /// The other origin's `HOST:PORT`. It follows the rest, where release 0.7 neither writes nor reads.
+    #[serde(skip)]
+    pub other_origin: Option<String>,
+}
+
+impl Terms {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let name = self.other_origin.iter().map(postcard::to_allocvec);
+        let parts = [postcard::to_allocvec(self)].into_iter().chain(name);
+        parts.flat_map(|it| it.expect("every length is known")).collect()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (terms, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        Some(Self { other_origin: postcard::from_bytes(rest).ok(), ..terms })
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -200,7 +200,7 @@ impl Remote {
 
     /// Sends `terms`, unless the tracker has them or they are on their way.
     pub fn offer_terms(&mut self, now: Instant, terms: &Terms) {
-        let new = postcard::to_allocvec(terms).expect("every length is known");
+        let new = terms.to_bytes();
         if new != self.terms.1 {
             self.terms = (self.terms.0 + 1, new, Instant::LONG_AGO);
         }
