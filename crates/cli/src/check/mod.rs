@@ -6,14 +6,16 @@ mod https_only;
 mod old_link;
 mod pace;
 mod players;
+mod replay;
 mod servers;
 mod status;
 mod udp;
 mod viewing;
+mod warnings;
 mod web;
 
 use std::io::{self, Write};
-use std::sync::OnceLock;
+use std::sync::{LazyLock, OnceLock};
 use std::thread;
 
 use anyhow::{Result, ensure};
@@ -22,6 +24,7 @@ use swarmcast_proto::StreamUrl;
 use self::finding::{Finding, Outcome};
 pub use self::old_link::OldLink;
 use self::servers::Role;
+use self::status::Broadcast;
 use crate::link_file;
 
 pub const EXAMPLE: &str = "\
@@ -68,17 +71,25 @@ fn examine(link: &StreamUrl, uses_peers: bool) -> Vec<Finding> {
         .chain(link.trackers.iter().map(|name| (Role::Tracker, name)));
     let viewed = OnceLock::new();
     let viewing = || viewed.get_or_init(|| viewing::check(link, uses_peers));
+    let asked = LazyLock::new(|| Broadcast::ask(link));
+    let broadcast = &|| &*asked;
     thread::scope(|scope| {
+        scope.spawn(broadcast);
         let mut parts: Vec<_> = servers
-            .map(|(role, name)| scope.spawn(move || servers::check(link, role, name)))
+            .map(|(role, name)| scope.spawn(move || servers::check(link, (role, name), broadcast)))
             .collect();
-        parts.push(scope.spawn(|| servers::check_added_trackers(link)));
+        parts.push(scope.spawn(|| servers::check_added_trackers(link, broadcast)));
         parts.push(scope.spawn(|| web::check_edge(link)));
         parts.push(scope.spawn(|| web::check_second_edge(link)));
-        parts.push(scope.spawn(|| web::check_hls(link)));
-        parts.push(scope.spawn(|| viewing().clone()));
+        parts.push(scope.spawn(|| web::check_hls(link, broadcast())));
+        let live = scope.spawn(|| viewing().clone());
         let do_others_watch = || viewing().iter().all(|it| it.outcome != Outcome::Failed);
-        parts.push(scope.spawn(move || vec![https_only::check(link, do_others_watch)]));
+        let https_only = scope.spawn(move || vec![https_only::check(link, do_others_watch)]);
+        match broadcast() {
+            it if it.is_replay() => parts.push(scope.spawn(|| vec![replay::check(link)])),
+            it if it.is_over => parts.push(scope.spawn(|| vec![viewing::ended()])),
+            _ => parts.extend([live, https_only]),
+        }
         parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()
     })
 }

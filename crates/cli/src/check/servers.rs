@@ -10,11 +10,14 @@ use swarmcast_proto::StreamUrl;
 use swarmcast_proto::wire::{TrackerList, Versions};
 
 use super::finding::{Check, Finding};
-use super::status::{Status, is_of};
-use super::{udp, web};
+use super::status::{Broadcast, Status, is_of};
+use super::{udp, warnings, web};
 
 /// An origin gives no more, and a stranger must not have us call any number of addresses.
 const MOST_CANDIDATES: usize = 3;
+
+/// It waits for the origins to answer, so it is called as late as can be.
+type AskBroadcast<'a> = &'a (dyn Fn() -> &'a Broadcast + Sync);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -24,7 +27,7 @@ pub enum Role {
 }
 
 /// Checks the trackers that the origin has listed, and the link does not name.
-pub fn check_added_trackers(link: &StreamUrl) -> Vec<Finding> {
+pub fn check_added_trackers(link: &StreamUrl, broadcast: AskBroadcast<'_>) -> Vec<Finding> {
     let ask = |name: &String| {
         let url = format!("{}{}{}", probe::origin_url(name), link.path(), TrackerList::PATH);
         TrackerList::from_file(&probe::get(&url).ok()?.body, &link.stream)
@@ -33,19 +36,27 @@ pub fn check_added_trackers(link: &StreamUrl) -> Vec<Finding> {
     let names = list.iter().flat_map(|it| &it.trackers).map(|it| it.name.as_str());
     let added = names.filter(|&name| link.trackers.iter().all(|it| it != name));
     thread::scope(|scope| {
-        let parts =
-            Vec::from_iter(added.map(|it| scope.spawn(move || check(link, Role::Tracker, it))));
+        let parts = Vec::from_iter(
+            added.map(|it| scope.spawn(move || check(link, (Role::Tracker, it), broadcast))),
+        );
         parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()
     })
 }
 
-pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
+pub fn check(
+    link: &StreamUrl,
+    (role, name): (Role, &str),
+    broadcast: AskBroadcast<'_>,
+) -> Vec<Finding> {
     let subject = match role {
         Role::Origin => "origin",
         Role::Standby => "standby",
         Role::Tracker => "tracker",
     };
     let check = |what| Check(subject, what);
+    if role == Role::Tracker && broadcast().is_over {
+        return vec![check("name").skip(format!("the broadcast is over, so {name} is not needed"))];
+    }
     let mut addresses: Vec<_> = match name.to_socket_addrs() {
         Ok(addresses) => addresses.collect(),
         Err(error) => {
@@ -80,7 +91,10 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
             format!("See that it runs, and that UDP port {port} is open both there and here."),
         ),
     });
-    findings.push(check_ipv6(check("ipv6"), &addresses, |it| udp::ask(it, link, key).is_ok()));
+    if !is_over {
+        let answers = |it| udp::ask(it, link, key).is_ok();
+        findings.push(check_ipv6(check("ipv6"), &addresses, answers));
+    }
 
     let holds_key = role != Role::Tracker && answer.as_ref().is_ok_and(|it| it.is_genuine);
     findings.push(match &reply {
@@ -99,7 +113,9 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     if reply.is_ok() {
         findings.push(web::check_own_certificate(check("certificate"), &format!("https://{name}")));
     }
-    if let Some(status) = status.as_ref().filter(|it| holds_key && !it.candidates.is_empty()) {
+    if let Some(status) =
+        status.as_ref().filter(|it| holds_key && !is_over && !it.candidates.is_empty())
+    {
         findings.push(check_candidates(check("webrtc"), link, &status.candidates));
     }
     if let Ok(answer) = answer {
@@ -117,8 +133,18 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
             "Install nftables there, and run it as root or as the packaged service.",
         ));
     }
+    let own_status = status.as_ref().filter(|it| is_of(link, &it.stream));
+    findings.extend(own_status.map(|it| warnings::check(check("warnings"), it)));
     if role == Role::Tracker {
         findings.extend(reply.is_ok().then(|| check_link(check("link"), link, status)));
+        return findings;
+    }
+    if is_over {
+        findings.push(match broadcast() {
+            it if it.is_replay() => check("state").ok("over, with a replay"),
+            it if it.is_over => check("state").fail("over", "Ask for the next broadcast's link."),
+            _ => check("state").fail("over, but not at the other origin", "Start this one again."),
+        });
         return findings;
     }
     findings.extend(status.iter().map(|it| check_state(check("state"), it)));

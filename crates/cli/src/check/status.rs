@@ -1,6 +1,7 @@
 //! What a server says at `/status`.
 
 use std::net::SocketAddr;
+use std::thread;
 
 use swarmcast_node::http_client::probe;
 use swarmcast_proto::StreamUrl;
@@ -16,7 +17,11 @@ pub struct Status {
     pub version: String,
     #[serde(default)]
     pub hls: bool,
+    #[serde(default)]
+    pub rewind: bool,
     pub paid: Option<bool>,
+    /// The codes of those in force. Releases up to 0.7 give none.
+    pub warnings: Option<Vec<String>>,
     #[serde(default)]
     pub no_kernel_limit: bool,
     /// The addresses that it gives to browsers, if it is known by a name.
@@ -29,12 +34,35 @@ pub fn is_of(link: &StreamUrl, digits: &str) -> bool {
     !digits.is_empty() && hex::encode(link.stream.0).starts_with(digits)
 }
 
-/// Whether either origin says that it serves HLS.
-pub fn serves_hls(link: &StreamUrl) -> bool {
-    let ask = |name: &String| {
-        let reply =
-            probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())).ok()?;
-        serde_json::from_slice::<Status>(&reply.body).ok()
-    };
-    std::iter::once(&link.origin).chain(&link.standby).filter_map(ask).any(|status| status.hls)
+/// What the origins that answer say of the broadcast.
+pub struct Broadcast {
+    /// All of them say so. It has no swarm then, and its origins and trackers no longer call each other.
+    pub is_over: bool,
+    pub offers_rewind: bool,
+    pub serves_hls: bool,
+}
+
+impl Broadcast {
+    pub fn ask(link: &StreamUrl) -> Self {
+        let ask = |name: &String| {
+            let reply =
+                probe::get(&format!("{}{}/status", probe::origin_url(name), link.path())).ok()?;
+            serde_json::from_slice::<Status>(&reply.body).ok()
+        };
+        let all = thread::scope(|scope| {
+            let standby = scope.spawn(|| link.standby.as_ref().and_then(ask));
+            [ask(&link.origin), standby.join().expect("a check does not panic")]
+        });
+        let all = Vec::from_iter(all.into_iter().flatten());
+        let is_over = |it: &Status| it.state == "over" && is_of(link, &it.stream);
+        Self {
+            is_over: !all.is_empty() && all.iter().all(is_over),
+            offers_rewind: all.iter().any(|it| it.rewind),
+            serves_hls: all.iter().any(|it| it.hls),
+        }
+    }
+
+    pub fn is_replay(&self) -> bool {
+        self.is_over && self.offers_rewind
+    }
 }

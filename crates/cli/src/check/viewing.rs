@@ -98,9 +98,13 @@ fn explain_silence(state: State) -> Finding {
             "this connection is too slow for the stream",
             "Stop other downloads. The broadcaster can add a lower rendition.",
         ),
-        State::Ended => STREAM.fail("the broadcast has ended", "Ask for the next one's link."),
+        State::Ended => ended(),
         _ => STREAM.fail(format!("no video in {} s", PATIENCE.as_secs()), SEE_ABOVE),
     }
+}
+
+pub fn ended() -> Finding {
+    STREAM.fail("the broadcast has ended", "Ask for the next one's link.")
 }
 
 fn describe_nat(reach: Option<Reach>) -> Finding {

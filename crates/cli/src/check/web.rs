@@ -8,7 +8,7 @@ use swarmcast_proto::{Epoch, StreamUrl};
 
 use super::cdn::Cdn;
 use super::finding::{Check, Finding, Outcome};
-use super::status::{is_of, serves_hls};
+use super::status::{Broadcast, is_of};
 
 /// Automatic renewal has failed if a certificate is this near to its end.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
@@ -59,11 +59,12 @@ pub fn check_own_certificate(check: Check, url: &str) -> Finding {
 }
 
 /// Asks the edge for the playlists, if there are meant to be any there.
-pub fn check_hls(link: &StreamUrl) -> Vec<Finding> {
-    let Some(edge) = link.edge.as_ref().filter(|_| serves_hls(link)) else {
+pub fn check_hls(link: &StreamUrl, broadcast: &Broadcast) -> Vec<Finding> {
+    let has_playlists = broadcast.serves_hls && (!broadcast.is_over || broadcast.is_replay());
+    let Some(edge) = link.edge.as_ref().filter(|_| has_playlists) else {
         return Vec::new();
     };
-    let low_latency = (!link.paid).then(|| check_low_latency(edge));
+    let low_latency = (!link.paid && !broadcast.is_over).then(|| check_low_latency(edge));
     low_latency.into_iter().chain([super::players::check(link, edge)]).collect()
 }
 
