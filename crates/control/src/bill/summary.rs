@@ -58,6 +58,9 @@ pub struct Summary {
     pub edge_requests: u64,
     /// Those that an edge would have had, had it sent all that was played.
     requests_without_swarm: u64,
+    /// What was sent for old video beyond what was played: headers, pages and the edge's copy. No swarm carries
+    /// old video, so that would be paid for without one too.
+    overhead_bytes: u64,
     /// The ten seconds in which most was played.
     pub peak: Delivery,
 }
@@ -81,6 +84,7 @@ impl Summary {
                 self.requests_without_swarm,
                 other.requests_without_swarm,
             ),
+            overhead_bytes: counts(self.overhead_bytes, other.overhead_bytes),
             peak: self.peak.max(other.peak),
         }
     }
@@ -134,11 +138,11 @@ impl Summary {
     }
 
     pub fn cost_without_swarm(&self, prices: Prices) -> f64 {
-        prices.of(self.played_bytes, self.requests_without_swarm)
+        prices.of(self.played_bytes + self.overhead_bytes, self.requests_without_swarm)
     }
 
     pub fn saved_bytes(&self) -> u64 {
-        self.played_bytes.saturating_sub(self.delivery().sent_bytes)
+        (self.played_bytes + self.overhead_bytes).saturating_sub(self.delivery().sent_bytes)
     }
 
     fn saved_money(&self, price_per_gb: f64) -> f64 {
@@ -298,8 +302,10 @@ impl Tally {
         while self.recent.iter().skip(1).fold(TimeDelta::ZERO, |sum, it| sum + it.0) >= PEAK_TIME {
             self.recent.pop_front();
         }
-        let step = Summary { sent_bytes, edge_bytes, edge_requests, ..Summary::default() }
-            .plus(self.rewound.step(snapshot.pipeline.rewind));
+        let overhead_bytes = if snapshot.is_replay { sent_bytes } else { 0 };
+        let step =
+            Summary { sent_bytes, edge_bytes, edge_requests, overhead_bytes, ..Summary::default() }
+                .plus(self.rewound.step(snapshot.pipeline.rewind));
         let now = Some(clock::wall().as_secs());
         let last_sent = now.filter(|_| step != Summary::default());
         self.summary = self.summary.plus(Summary { first_ran: now, last_sent, ..step });
@@ -350,14 +356,19 @@ pub struct RewindTally(Summary);
 impl RewindTally {
     /// What has been added since the last call.
     pub fn step(&mut self, stats: Option<RewindStats>) -> Summary {
-        let RewindStats { edge_bytes, edge_requests, sent_bytes, .. } = stats.unwrap_or_default();
+        let RewindStats { edge_bytes, edge_requests, sent_bytes, watched, .. } =
+            stats.unwrap_or_default();
+        let from_edge = with_headers(Usage { bytes: edge_bytes, requests: edge_requests });
+        // Where there is an edge, most of what the origin sends only fills its cache.
+        let played_bytes = edge_bytes.max(sent_bytes);
         let total = Summary {
-            edge_bytes: with_headers(Usage { bytes: edge_bytes, requests: edge_requests }),
+            viewer_ms: watched.as_millis() as u64,
+            edge_bytes: from_edge,
             edge_requests,
             requests_without_swarm: edge_requests,
             sent_bytes,
-            // Where there is an edge, most of what the origin sends only fills its cache.
-            played_bytes: edge_bytes.max(sent_bytes),
+            played_bytes,
+            overhead_bytes: from_edge + sent_bytes - played_bytes,
             ..Summary::default()
         };
         total.beyond(std::mem::replace(&mut self.0, total))
@@ -379,6 +390,20 @@ mod tests {
         let readings = [(100, 0), (600, 900), (500, 900)];
         let billed = readings.map(|(sent, old)| live.less_old_video(sent, old, 1.0));
         assert_eq!(billed.iter().sum::<u64>(), 300);
+    }
+
+    #[test]
+    fn a_replay_adds_its_hours_and_neither_saves_nor_wastes_money() {
+        let (mut tally, mut snapshot) = (Tally::default(), crate::samples::snapshot(true));
+        tally.add(&snapshot, TimeDelta::secs(1));
+        let live = tally.summary;
+        let (edge_bytes, sent_bytes, watched) = (9_000, 3_000, TimeDelta::secs(20));
+        let stats =
+            RewindStats { edge_bytes, edge_requests: 2, sent_bytes, watched, ..Default::default() };
+        (snapshot.is_replay, snapshot.sent, snapshot.pipeline.rewind) = (true, 500, Some(stats));
+        tally.add(&snapshot, TimeDelta::secs(1));
+        assert_eq!(tally.summary.viewer_ms, live.viewer_ms + 20_000);
+        assert_eq!(tally.summary.saved_bytes(), live.saved_bytes());
     }
 
     #[test]

@@ -71,6 +71,8 @@ pub struct RewindStats {
     pub all_sent_bytes: u64,
     /// Leases that there was no room for.
     pub refusals: u64,
+    /// For how long all viewers together have watched, by an estimate.
+    pub watched: TimeDelta,
 }
 
 /// One stream's old video. Clones share it.
@@ -204,6 +206,7 @@ impl Rewind {
             sent_bytes: self.0.sent_bytes.load(Relaxed),
             all_sent_bytes: self.0.budget.sent_bytes(),
             refusals: self.0.refusals.load(Relaxed),
+            watched: self.0.watchers.lock().watched,
         }
     }
 

@@ -25,6 +25,8 @@ pub(super) struct Watchers {
     pages: HashMap<IpAddr, Vec<(GenerationId, Instant)>>,
     /// When each session last asked for a picture.
     players: HashMap<(IpAddr, u64), Instant>,
+    /// The time from each viewer's requests to its next, but for silences.
+    pub watched: TimeDelta,
 }
 
 impl Watchers {
@@ -39,13 +41,16 @@ impl Watchers {
     ) {
         let pages = self.pages.entry(address).or_default();
         if let Some(nth) = pages.iter().position(|&(its, _)| after.is_none_or(|it| it == its)) {
-            pages.remove(nth);
+            let (_, asked) = pages.remove(nth);
+            self.watched += unless_silent(now - asked, PAGE_SILENCE);
         }
         pages.push((last, now));
     }
 
     pub fn note_player(&mut self, now: Instant, address: IpAddr, session: u64) {
-        self.players.insert((address, session), now);
+        if let Some(asked) = self.players.insert((address, session), now) {
+            self.watched += unless_silent(now - asked, PLAYER_SILENCE);
+        }
     }
 
     /// It forgets those who have gone, so call it regularly.
@@ -60,6 +65,10 @@ impl Watchers {
             hls_players: self.players.len(),
         }
     }
+}
+
+fn unless_silent(gap: TimeDelta, silence: TimeDelta) -> TimeDelta {
+    if (TimeDelta::ZERO..silence).contains(&gap) { gap } else { TimeDelta::ZERO }
 }
 
 #[cfg(test)]
@@ -82,5 +91,16 @@ mod tests {
         assert_eq!([(); 3].map(|()| lease(7, Some(20), 30)), [3, 3, 3]);
         assert_eq!(lease(8, None, 90), 3);
         assert_eq!([lease(14, Some(90), 100), lease(21, Some(100), 110)], [3, 1]);
+    }
+
+    #[test]
+    fn the_time_between_a_viewers_requests_is_watched_and_a_pause_is_not() {
+        let (mut watchers, address) = (Watchers::default(), IpAddr::from([10, 0, 0, 1]));
+        let id = parse_id("1-0000000000000001/0/0").unwrap();
+        for now in [0, 6, 12, 100, 106].map(|it| Instant::ZERO + TimeDelta::secs(it)) {
+            watchers.note_lease(now, address, Some(id), id);
+            watchers.note_player(now, address, 1);
+        }
+        assert_eq!(watchers.watched, TimeDelta::secs(2 * 18));
     }
 }
