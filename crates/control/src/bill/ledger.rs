@@ -84,3 +84,19 @@ impl Ledger {
         Bill::of(self.parts(), self.side, prices)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_survivors_totals_have_what_the_lost_origin_served() {
+        let [first, standby] = [0, 1].map(|it| Ledger::new(Parts::default(), Some(it)).unwrap());
+        let mut counted = Summary::default();
+        counted.played_bytes = 4;
+        first.set_counted(counted);
+        standby.learn(&first.news());
+        counted.played_bytes = 1;
+        assert_eq!(standby.total_with(counted).played_bytes, 5);
+    }
+}

@@ -225,7 +225,8 @@ mod tests {
     fn settle(both: [&Arc<Agreement>; 2]) {
         for [caller, callee] in [both, [both[1], both[0]]].repeat(4) {
             let callee = callee.clone();
-            assert!(caller.exchange(&(Box::new(move |_, call, _| callee.answer(call)) as Line)));
+            let line: Line = Box::new(move |_, call, _| callee.answer(call));
+            assert!(caller.exchange(&line));
         }
         let down: Line = Box::new(|_, _, _| Err(anyhow!("down")));
         assert!(both.iter().all(|it| it.exchange(&down)), "they go on calling");
