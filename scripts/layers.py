@@ -37,7 +37,7 @@ LAYERS = {
     "store": ["durable key_file samples seal vital", "on_demand", "log", "recording rewind"],
     "server": ["monitor recorder samples validity", "tls", "acme certificate_files gateway ingest", "server"],
     "control": [
-        "audience directory own_name reporter samples survivor ticket",
+        "audience directory origin_names own_name reporter samples survivor ticket",
         "bill browsers follower tracker_key",
         "origin relay",
         "serve tracker",
