@@ -73,4 +73,4 @@ rounds = [
     attempt("a seller dropped only on the origin", [BOTH_SELLERS, HLS], ["a dropped seller's tickets play"]),
 ]
 silent, harmful = sum(not all(told) for told, _ in rounds), sum(bool(harmed) for _, harmed in rounds)
-verdict(silent or harmful, f"of {len(rounds)} unlike pairs, {silent} went untold, and {harmful} did harm at the takeover")
+verdict(silent or harmful, f"of {len(rounds)} unlike pairs, {silent} went untold, and {harmful} did harm")
