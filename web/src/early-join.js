@@ -42,7 +42,8 @@ export class EarlyJoin {
   async #join({ posts, opening, expectsLease }) {
     if (!posts) return;
     const { peers } = this;
-    peers.stunServers = [posts.authority.split("/")[0]];
+    const { authority } = posts;
+    peers.stunServers = [authority.split("/")[0]];
     if (!expectsLease) {
       peers.findAddresses();
       peers.prepare();
@@ -50,7 +51,7 @@ export class EarlyJoin {
     // The time brings the broadcaster's policy on RTP.
     const hasAnswered = await posts.send(`time ${random()}`);
     // An opening needs the page's thread, and no parents yet.
-    if (!hasAnswered || opening.hasBegun) return;
+    if (!hasAnswered || opening.hasBegun || posts.authority !== authority) return;
     await peers.prepare();
     if (this.isOver) return;
     const { rtpPolicy = "tested" } = opening;

@@ -1,13 +1,21 @@
 // The POSTs that a page makes to its first tracker before the core has come. The core is given every reply.
 
+import { sleep } from "./player-files.js";
 import { framed, partsOf, post } from "./post.js";
 
 /** A part that begins with this byte, or a higher one, is text. */
 const FIRST_OF_TEXT = 32;
+/** The other origin has this long to answer. */
+const OTHER_MS = 2000;
+
+/** @param {Uint8Array | undefined} body Whether this is the reply of a server that broadcasts. */
+const isActives = (body) => body && !new TextDecoder().decode(body).endsWith('{"standsBy":true}');
 
 export class EarlyPosts {
   #secret;
   #page;
+  /** The other origin, for as long as it may take the first one's place. */
+  #other;
   #aborter = new AbortController();
   /** @type {number[]} */
   #waiting = [];
@@ -25,8 +33,10 @@ export class EarlyPosts {
    * @param {string} authority
    * @param {Uint8Array} secret
    * @param {{text(json: string): void, datagram(bytes: Uint8Array): void}} page Hears each part of a reply.
+   * @param {string} [other] It is asked instead if the first POST fails, or reaches an origin that stands by.
    */
-  constructor(authority, secret, page) {
+  constructor(authority, secret, page, other) {
+    this.#other = other;
     this.authority = authority;
     this.#secret = secret;
     this.#page = page;
@@ -50,13 +60,26 @@ export class EarlyPosts {
     if (missed.length > 0) listener(missed[0] && Uint8Array.from(bytes));
   }
 
+  /** The core takes over. Returns the server that all of these POSTs count as being to. */
+  handOver() {
+    this.#other = undefined;
+    return this.authority;
+  }
+
   close() {
     this.#aborter.abort();
   }
 
   async #post() {
     const { signal } = this.#aborter;
-    const body = await post(this.authority, this.#secret, 0, this.#waiting.splice(0), signal);
+    const [parts, other] = [this.#waiting.splice(0), this.#other];
+    const postTo = (/** @type {string} */ it) => post(it, this.#secret, 0, parts, signal);
+    let body = await postTo(this.authority);
+    if (other && this.#other && !isActives(body)) {
+      const second = await Promise.race([postTo(other), sleep(OTHER_MS)]);
+      if (this.#other && isActives(second)) [this.authority, body] = [other, second];
+    }
+    this.#other = undefined;
     // From then on the core decides when to try again.
     if (!body) this.close();
     for (const part of body ? partsOf(body) : []) {

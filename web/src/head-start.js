@@ -54,10 +54,12 @@ export class HeadStart {
     const opening = (this.opening = new OpeningFetch(servers, this.#aborter.signal));
     if (mayAsk && authority) {
       this.askedAt = performance.now();
-      const posts = (this.posts = new EarlyPosts(authority + path, this.secret, {
+      const page = {
         text: (json) => opening.onText(json, posts),
         datagram: (bytes) => opening.onDatagram(bytes),
-      }));
+      };
+      const other = standby && !this.isSeparate ? standby + path : undefined;
+      const posts = (this.posts = new EarlyPosts(authority + path, this.secret, page, other));
       // A ticket must be exchanged for a pass first, which the worker does.
       if (hasTicket) Promise.resolve(posts).then((it) => opening.begin(it));
       else posts.send("start");

@@ -26,6 +26,8 @@ const SETTLING_MS = 150;
 const STUCK_MS = 500;
 /** It is then given up to this much, which is more than the longest frame, and after that is moved on in steps. */
 const [MOST_AHEAD_S, NUDGE_S] = [12, 1];
+/** A seek within what has been fed takes less than this. */
+const LONGEST_SEEK_MS = 1500;
 /** Video that cannot be decoded is passed over no faster than one group of pictures in this long. */
 const RECOVERY_MS = 1000;
 
@@ -103,7 +105,7 @@ export class Playback {
     if (video.currentTime !== this.#moved.to || video.paused)
       this.#moved = { at: performance.now(), to: video.currentTime };
     while (this.#unplayed[0]?.date <= this.#date) this.#unplayed.shift();
-    if (this.#fed && player.hasFailed) this.#recover();
+    if (this.#fed && (player.hasFailed || this.#isSeekStuck)) this.#recover();
     else if (!this.#hasStarted) this.#start();
     else if (this.#needsMore && this.#stage.isIdle)
       this.#feed(this.#queue[0]?.date + BATCH.seconds, BATCH.generations);
@@ -129,6 +131,13 @@ export class Playback {
     return video.currentTime === to && performance.now() - Math.max(at, this.#fedAt) > STUCK_MS;
   }
 
+  /** Firefox counts a gap in the feed as buffered, and never finishes a seek into one. */
+  get #isSeekStuck() {
+    const { seeking, mediaKeys } = this.#session.video;
+    const isOverdue = performance.now() - this.#moved.at > LONGEST_SEEK_MS;
+    return this.#hasStarted && seeking && !mediaKeys && isOverdue && this.#isStuck;
+  }
+
   get #isDrained() {
     return this.#session.player.bufferLevel < DRAINED_S + (this.#isStuck ? NUDGE_S : 0);
   }
@@ -142,7 +151,7 @@ export class Playback {
     if (isAllFed || player.bufferLevel >= MOST_AHEAD_S) player.jump(NUDGE_S);
   }
 
-  /** After a picture that could not be decoded, starts again from the next keyframe. */
+  /** After a picture that could not be decoded or reached, starts again from the next keyframe. */
   #recover() {
     if (performance.now() - this.#recoveredAt < RECOVERY_MS) return;
     this.#queue.unshift(...this.#unplayed.splice(0));

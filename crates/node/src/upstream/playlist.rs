@@ -300,7 +300,10 @@ impl<'a> Parser<'a> {
             Define::Name(tag) => (tag.name(), Some(tag.value().into())),
             Define::Import(tag) => (tag.import(), self.inherited.get(tag.import()).cloned()),
             Define::Queryparam(tag) => {
-                let pair = self.url.query_pairs().find(|(name, _)| name == tag.queryparam());
+                // Only percent signs are decoded. A `+` is common in a token, and is no space.
+                let query = self.url.query().unwrap_or_default().replace('+', "%2B");
+                let mut pairs = url::form_urlencoded::parse(query.as_bytes());
+                let pair = pairs.find(|(name, _)| name == tag.queryparam());
                 (tag.queryparam(), pair.map(|(_, value)| value.into_owned()))
             }
         };

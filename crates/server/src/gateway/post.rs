@@ -21,6 +21,8 @@ use crate::tcp::Connection;
 /// A fully busy thread lets a listening tab's children gather for this long. A link opens that much later.
 const LONGEST_GATHER: TimeDelta = TimeDelta::millis(200);
 
+const STANDS_BY: &[u8] = br#"{"standsBy":true}"#;
+
 /// Who has posted, and on what.
 pub(super) struct Poster<'a> {
     pub connection: &'a Connection,
@@ -30,8 +32,9 @@ pub(super) struct Poster<'a> {
 }
 
 /// The response, and how long to keep the connection after it. `None` if the tab will not use it again.
+/// An origin that `stands_by` says so to a page with no core, which may then ask the other.
 pub(super) async fn answer(
-    door: &Door,
+    (door, stands_by): (&Door, bool),
     body: Incoming,
     Poster { connection, caller, is_unjudged }: Poster<'_>,
 ) -> Result<(Response, Option<Duration>), StatusCode> {
@@ -44,6 +47,7 @@ pub(super) async fn answer(
     let post = Post::parse(&body).ok_or(StatusCode::BAD_REQUEST)?;
     let datagrams = datagrams_in(&post).ok_or(StatusCode::BAD_REQUEST)?;
     let (now, address, hold) = (clock::now(), tab_address(&post.secret, caller), post.hold);
+    let is_sent_on = stands_by && post.parts.iter().any(|it| !may_go_by_http(it));
     // Otherwise it would keep hyper's buffer for as long as the reply is held.
     drop(body);
     let mailboxes = &door.mailboxes;
@@ -59,7 +63,11 @@ pub(super) async fn answer(
     let keep = if gather > TimeDelta::ZERO { Some(Mailbox::LINGER) } else { Reply::OVERTAKEN.keep };
     let Reply { body, keep } = reader.reply().await.unwrap_or(Reply { keep, ..Reply::OVERTAKEN });
     connection.set_class(door.class_of(&tab));
-    let mut response = Response::new(with_texts(body).into());
+    let mut body = with_texts(body);
+    if is_sent_on {
+        put_part(&mut body, STANDS_BY);
+    }
+    let mut response = Response::new(body.into());
     match keep {
         Some(_) => mailboxes.linger(clock::now(), tab),
         None => {

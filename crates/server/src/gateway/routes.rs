@@ -93,12 +93,15 @@ impl Routes {
                     let is_proxy = self.callers.is_trusted(connection.peer.ip());
                     let is_unjudged = *posts.lock() != Posts::None || is_proxy;
                     let poster = post::Poster { connection, caller, is_unjudged };
-                    post::answer(door, request.into_body(), poster).await.map(|(response, keep)| {
-                        connection.extend_life();
-                        idle_timer.extend(keep.unwrap_or_default().saturating_sub(IDLE_TIMEOUT));
-                        *posts.lock() = if keep.is_some() { Posts::Some } else { Posts::Over };
-                        response
-                    })
+                    post::answer((door, site.status.stands_by()), request.into_body(), poster)
+                        .await
+                        .map(|(response, keep)| {
+                            connection.extend_life();
+                            idle_timer
+                                .extend(keep.unwrap_or_default().saturating_sub(IDLE_TIMEOUT));
+                            *posts.lock() = if keep.is_some() { Posts::Some } else { Posts::Over };
+                            response
+                        })
                 }
                 _ if is_signalling && !self.admits_forwarded(connection, caller) => {
                     Err(StatusCode::SERVICE_UNAVAILABLE)

@@ -137,12 +137,17 @@ impl PublicStatus {
         self.stands_by.store(stands_by, Ordering::Relaxed);
     }
 
+    /// Whether the other origin is the one that broadcasts.
+    pub(super) fn stands_by(&self) -> bool {
+        self.stands_by.load(Ordering::Relaxed)
+    }
+
     pub(super) fn is_over(&self) -> bool {
         self.is_over.load(Ordering::Relaxed)
     }
 
     pub(super) fn get_trackers(&self) -> Result<Response, StatusCode> {
-        self.trackers.get(self.stands_by.load(Ordering::Relaxed))
+        self.trackers.get(self.stands_by())
     }
 
     /// The addresses that browsers are given, which the next status will have.

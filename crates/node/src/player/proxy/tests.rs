@@ -370,3 +370,11 @@ fn vlc_is_not_kept_waiting_for_the_swarm_however_much_it_has_in_hand() {
     });
     assert!(!head.contains("Swarmcast-Waiting"), "{head}");
 }
+
+#[test]
+fn a_plus_in_a_token_from_the_playlists_query_stays_a_plus() {
+    let url = Url::parse("https://cdn.example/v.m3u8?t=a+b%3D").unwrap();
+    let text = "#EXTM3U\n#EXT-X-DEFINE:QUERYPARAM=\"t\"\n#EXTINF:4,\n0.ts?t={$t}\n";
+    let playlist = Playlist::parse(text, &url, &Default::default()).unwrap();
+    assert_eq!(playlist.entries[0].url.query(), Some("t=a+b="));
+}
