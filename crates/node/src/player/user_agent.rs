@@ -6,8 +6,6 @@ use swarmcast_proto::TimeDelta;
 const SHORT_PATIENCE: TimeDelta = TimeDelta::secs(5);
 /// ffmpeg waits for ever, but ends after 100 playlists with nothing new. They must outlast half-time.
 const LONG_PATIENCE: TimeDelta = TimeDelta::secs(30);
-/// While VLC waits for a segment, it seems to decode only the second that it has already passed on. See journal 7413.
-const VLC_HOLD: TimeDelta = TimeDelta::millis(250);
 
 #[derive(Clone, Copy, Debug)]
 pub struct UserAgent {
@@ -20,8 +18,8 @@ pub struct UserAgent {
     /// It may give up on a playlist that has not changed, as ExoPlayer does after 3.5 target durations. So it is
     /// held until there is news, and sent a blank line whenever its `patience` runs out. See journal 4850.
     pub minds_repeats: bool,
-    /// How long its request for a segment may be held, however much it has in hand.
-    pub longest_hold: Option<TimeDelta>,
+    /// It loses pictures if a segment is held back, however much it has in hand, as VLC does. See journal 7413.
+    pub cannot_wait: bool,
 }
 
 impl UserAgent {
@@ -34,7 +32,7 @@ impl UserAgent {
         let is_patient = is_ffmpeg || name.contains("VLC");
         let is_browser = name.starts_with("Mozilla/");
         Self {
-            longest_hold: name.contains("VLC").then_some(VLC_HOLD),
+            cannot_wait: name.contains("VLC"),
             counts_segments: is_chromiums,
             is_browser,
             minds_repeats: !is_browser && !is_patient,

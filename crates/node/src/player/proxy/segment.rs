@@ -69,13 +69,8 @@ pub fn serve(shared: &Shared, mut reply: Reply, url: &Url) -> io::Result<()> {
         return Ok(());
     };
     let _cancelling = Cancelling(shared, id);
-    let hold_ends = reply.request.user_agent.longest_hold.map(|it| clock::now() + it);
-    let poll = || {
-        let now = clock::now();
-        let is_over = hold_ends.is_some_and(|it| now >= it);
-        let until_needed = if is_over { TimeDelta::ZERO } else { needed_at - now };
-        shared.state.lock().loader.poll(now, id, until_needed)
-    };
+    let needed_at = if reply.request.user_agent.cannot_wait { clock::now() } else { needed_at };
+    let poll = || shared.state.lock().loader.poll(clock::now(), id, needed_at - clock::now());
     let status = if range.is_some() { 206 } else { 200 };
     let mut step = poll();
     loop {
