@@ -7,6 +7,8 @@
 **That was not enough.** Two players of three then stopped where the sound returned. A muxer holds the last sound before a gap until there is more, so that came 3.5 s late, after the silence that had taken its place.
 Such sound is now left out of the segment. Sound that merely lags is not, since it has no gap after it.
 
+**The HLS of `watch` had the same fault.** There GStreamer lost 13 s, and went on once it had fallen out of the playlist. Its segmenter now fills gaps too. The low-latency playlist does not, since its parts have gone before a gap is known.
+
 **The cost.** HLS lacks up to 0.7 s of the sound around such a gap. A track of AAC in LATM, Opus or DTS gets no silence.
 
-**Tests.** `a_segment_in_which_a_listed_sound_brought_nothing_has_silence_on_that_track`, `only_sound_that_was_held_through_a_gap_is_stale`, and `connectors/segment_with_no_sound_stops_gstreamer.py`.
+**Tests.** `a_segment_in_which_a_listed_sound_brought_nothing_has_silence_on_that_track`, `only_sound_that_was_held_through_a_gap_is_stale`, `connectors/segment_with_no_sound_stops_gstreamer.py` and `connectors/gap_in_the_sound_on_the_hls_of_watch.py`.

@@ -1,4 +1,4 @@
-"""The encoder's sound stops for 5 s while its picture goes on. GStreamer on the HLS of `watch` must go on afterwards.
+"""The encoder's sound stops for 5 s while its picture goes on. GStreamer on the HLS of `watch` must show every picture.
 
 In the control the sound is replaced by silence for those 5 s.
 """
@@ -19,11 +19,11 @@ def run(name, file):
     show.until(7)
     player = Player(box, name + "-player", "gst", f"http://{address}/stream.m3u8")
     show.until(41)
-    return max(player.stop().numbers, default=0) < 22 * FPS, f"{name}: {player}"
+    return len(set(range(12 * FPS, 30 * FPS)) - set(player.stop().numbers)), f"{name}: {player}"
 
 
 control, trigger = together((run, "silent", silent), (run, "mute", mute))
 print(control[1], trigger[1], sep="\n")
-if control[0]:
-    sandbox.failed("the control stopped")
-sandbox.verdict(trigger[0], "GStreamer stopped for good" if trigger[0] else "GStreamer went on")
+if control[0] > FPS:
+    sandbox.failed("the control lost pictures")
+sandbox.verdict(trigger[0] > FPS, f"GStreamer lost {trigger[0]} pictures")

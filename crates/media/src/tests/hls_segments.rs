@@ -133,6 +133,27 @@ fn a_segment_in_which_a_listed_sound_brought_nothing_has_silence_on_that_track()
 }
 
 #[test]
+fn segments_that_come_in_order_have_silence_in_a_gap_and_not_the_sound_that_was_held_through_it() {
+    let parts = read(TsHandling::Carry, as_ts(&ENCODER.parts())).unwrap();
+    let sound = |bytes: &[u8], is_sound| {
+        let packets = bytes.as_chunks::<{ ts::PACKET_BYTES }>().0.iter();
+        Vec::from_iter(
+            packets.filter(|it| (ts::Packet(it).pid() == 0x101) == is_sound).flatten().copied(),
+        )
+    };
+    let whole = Vec::from_iter(parts.chunk_by(|_, next| !next.keyframe).map(concat));
+    let late = [sound(&whole[0], true), whole[2].clone()].concat();
+    let (mut gaps, mut given) =
+        (ts::SoundGaps::default(), [whole[0].clone(), sound(&whole[1], false), late]);
+    given.iter_mut().for_each(|it| gaps.fill(it, false));
+    assert!(given[0] == whole[0] && !sound(&given[1], true).is_empty());
+    assert!(
+        !sound(&given[2], true).is_empty()
+            && sound(&whole[2], true).ends_with(&sound(&given[2], true))
+    );
+}
+
+#[test]
 fn a_probe_tells_where_sound_begins_or_ends() {
     let takes = [(0, true), (4_000, false), (8_000, true)]
         .map(|(first_ms, has_sound)| Encoder { first_ms, has_sound, ..ENCODER }.parts());

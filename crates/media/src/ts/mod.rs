@@ -39,7 +39,7 @@ mod tests;
 mod timestamped;
 
 pub(crate) use self::pes_end::without_unfinished;
-pub use self::silence::Silence;
+pub use self::silence::{Silence, SoundGaps};
 pub(crate) use broken_link::BrokenLink;
 pub(crate) use demux::{Demuxer, Program, UNLISTED};
 pub use frame_starts::{FrameStart, frame_starts};

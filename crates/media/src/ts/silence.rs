@@ -1,6 +1,7 @@
 //! Gives a segment that has no sound a silent track, since few players follow one that comes or goes.
 //! See journal 1885.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::map::ProgramMap;
@@ -126,9 +127,7 @@ pub(crate) fn with_gaps_filled(
     is_sound_alone: bool,
 ) -> Vec<u8> {
     let mut filled = packets.to_vec();
-    for ((stream_type, pid), codec) in map.sound_streams().zip(map.sound_codecs()) {
-        let silence = Silence::like(stream_type, codec.name);
-        let Some((_, frame)) = silence.and_then(Silence::stream) else { continue };
+    for (pid, frame) in silent_frames(map) {
         let times = times_on(&filled, pid, span.start);
         let stale = count_stale(&times, span.end - span.start);
         if stale > 0 {
@@ -145,6 +144,46 @@ pub(crate) fn with_gaps_filled(
         filled = spread_among(&filled, &frame, pid, span.start..end);
     }
     filled
+}
+
+/// Gives silence to a listed track that has nothing in a segment. It has them in order, and so knows which sound is stale.
+#[derive(Default)]
+pub struct SoundGaps {
+    map: Option<ProgramMap>,
+    /// For each track that has had only silence since, the tick at which that ends.
+    silent_until: BTreeMap<u16, i64>,
+}
+
+impl SoundGaps {
+    /// Takes the next segment's `packets`. The timestamps begin afresh in one that `follows_break`.
+    pub fn fill(&mut self, packets: &mut Vec<u8>, follows_break: bool) {
+        if follows_break {
+            *self = Self::default();
+        }
+        self.map = super::program_map(packets).or(self.map.take());
+        let Some((map, span)) = self.map.as_ref().zip(span_of_pictures(packets)) else { return };
+        for (pid, frame) in silent_frames(map) {
+            let until = self.silent_until.remove(&pid);
+            let times = times_on(packets, pid, until.unwrap_or(span.start));
+            let stale = until.map_or(0, |_| times.iter().take_while(|&&it| it < 0).count());
+            if stale > 0 {
+                *packets = without_first(packets, pid, stale);
+            }
+            if stale == times.len()
+                && (until.is_some() || span.end - span.start >= LONGEST_BUNCH_TICKS)
+            {
+                *packets = spread_among(packets, &frame, pid, span.clone());
+                self.silent_until.insert(pid, span.end);
+            }
+        }
+    }
+}
+
+/// The PID of each track of sound for whose codec there is a frame of silence, and that frame.
+fn silent_frames(map: &ProgramMap) -> impl Iterator<Item = (u16, Frame)> {
+    map.sound_streams().zip(map.sound_codecs()).filter_map(|((stream_type, pid), codec)| {
+        Some((pid, Silence::like(stream_type, codec.name)?.stream()?.1))
+    })
 }
 
 /// When each PES on `pid` is due, in ticks after `start`. One with no timestamp counts as on time.

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use swarmcast_proto::{Generation, GenerationId};
 
 use swarmcast_media::hls::{Head, MediaPlaylist};
-use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
+use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker, SoundGaps};
 use swarmcast_media::{Container, Remuxer};
 
 use self::lengths::{Lengths, MIN_DURATION};
@@ -83,6 +83,7 @@ pub struct Segmenter {
     /// A keyframe has come since the last discontinuity.
     has_started: bool,
     pcr: PcrTracker,
+    sound_gaps: SoundGaps,
     /// The open segment follows a discontinuity.
     broken: bool,
     ended: bool,
@@ -189,6 +190,10 @@ impl Segmenter {
         let (number, start) = (self.next_number(), self.next_start());
         let breaks = self.done.back().map_or(self.first_breaks, |it| it.breaks);
         let duration = std::mem::take(&mut self.open_duration);
+        // Parts have been sent already, and must make up their segment.
+        if self.open_parts.is_none() {
+            self.sound_gaps.fill(&mut self.open, follows_break);
+        }
         let parts = self.open_parts.as_mut().map_or_else(Parts::default, |parts| {
             parts.cut(&self.open, duration);
             std::mem::take(parts)
