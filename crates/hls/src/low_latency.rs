@@ -75,10 +75,11 @@ impl LowLatency {
                 return false;
             }
             run.take_if(|it| it.is_superseded || !manifest.follows(&it.last));
-            let Run { segments, last, .. } = run.get_or_insert_with(|| Run::new(manifest));
+            let Run { segments, last, began, .. } = run.get_or_insert_with(|| Run::new(manifest));
             *last = manifest.clone();
             let before = segments.next_part();
             segments.push(generation);
+            segments.note_age(began.elapsed().unwrap_or_default());
             if generation.manifest().last {
                 segments.end();
             }

@@ -1,5 +1,6 @@
 //! Follows a transport stream's program clock reference (PCR).
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Packet;
@@ -25,9 +26,11 @@ pub struct PcrTracker {
     /// The PID and the last timestamp of a stream with no PCR, and how far that has played since the last PCR.
     other: Option<(u16, i64)>,
     filled: Duration,
-    /// The last timestamp on the clock's PID, since its last PCR or with it.
-    stamped: Option<MediaTime>,
-    /// That has jumped, and the next PCR will show the same jump.
+    /// The last timestamp on each PID.
+    stamps: BTreeMap<u16, MediaTime>,
+    /// A PCR has come since the last on the clock's PID, and has told of any jump.
+    has_ticked: bool,
+    /// A timestamp has jumped, and the next PCR will show the same jump.
     has_jumped: bool,
 }
 
@@ -61,9 +64,12 @@ impl PcrTracker {
             return None;
         }
         (self.last, self.foreign) = (Some((pid, pcr)), 0);
-        self.stamped = packet.dts_and_pts().map(|(dts, _)| MediaTime::from_ticks(dts));
+        let stamp = packet.dts_and_pts().map(|(dts, _)| (pid, MediaTime::from_ticks(dts)));
+        self.has_ticked = stamp.is_none();
+        self.stamps.extend(stamp);
         if std::mem::take(&mut self.has_jumped) {
             (self.was_long, self.other, self.filled) = Default::default();
+            self.stamps = stamp.into_iter().collect();
             return Some(PcrStep::Advance(Duration::ZERO));
         }
         let is_same_clock = pid == last_pid && !packet.is_discontinuity();
@@ -74,19 +80,35 @@ impl PcrTracker {
             std::mem::replace(&mut self.was_long, is_long) || step <= MAX_STEP + self.filled;
         (self.other, self.filled) = Default::default();
         let is_advance = if is_long { is_slide } else { is_same_clock && step <= MAX_STEP };
+        if !is_advance || is_long {
+            self.stamps = stamp.into_iter().collect();
+        }
         Some(if is_advance { PcrStep::Advance(step) } else { PcrStep::Discontinuity })
     }
 
-    /// Not every picture has a PCR. The first after a gap must not be taken for the last before it.
+    /// Not every picture has a PCR, and sound may come before it. The first after a gap must not be taken for
+    /// the last before it.
     fn jumps_unclocked(&mut self, packet: Packet<'_>) -> bool {
-        let is_clocks = self.last.is_some_and(|(pid, _)| pid == packet.pid());
-        let Some((dts, _)) = packet.dts_and_pts().filter(|_| is_clocks) else { return false };
-        let (dts, longest) =
-            (MediaTime::from_ticks(dts), if self.was_long { MAX_SLIDE } else { MAX_STEP });
-        let step = self.stamped.replace(dts).map_or(0, |before| dts.ticks_after(before));
-        let jumps = crate::mp4::duration(step.abs()) > longest + self.filled;
-        self.has_jumped |= jumps;
-        jumps
+        let (Some((clock_pid, _)), Some((dts, _))) = (self.last, packet.dts_and_pts()) else {
+            return false;
+        };
+        let dts = MediaTime::from_ticks(dts);
+        let longest = self.filled + if self.was_long { MAX_SLIDE } else { MAX_STEP };
+        let are_apart = |one: MediaTime, other: MediaTime| {
+            crate::mp4::duration(one.ticks_after(other).abs()) > longest
+        };
+        let before = self.stamps.insert(packet.pid(), dts);
+        let leapt_from = before.filter(|&it| are_apart(dts, it));
+        let jumps = match (leapt_from, self.stamps.get(&clock_pid)) {
+            (Some(_), _) if packet.pid() == clock_pid => !self.has_ticked,
+            // Sound that returns to a picture which has gone on, or is of another program, is no break.
+            (Some(before), Some(&picture)) => {
+                are_apart(dts, picture) && !are_apart(before, picture)
+            }
+            _ => false,
+        };
+        self.has_ticked &= packet.pid() != clock_pid;
+        jumps && !std::mem::replace(&mut self.has_jumped, true)
     }
 
     fn follow_other(&mut self, packet: Packet<'_>) {
@@ -146,6 +168,26 @@ mod tests {
             steps.any(|it| it == Some(PcrStep::Discontinuity))
         });
         assert_eq!(jumps, [false, false, false, true, false, false]);
+    }
+
+    #[test]
+    fn sound_that_comes_first_after_a_gap_is_the_break_but_a_gap_in_sound_alone_is_none() {
+        let breaks = |frames: &[(char, i64)]| {
+            let (mut muxer, mut tracker) = (Muxer::default(), PcrTracker::default());
+            let is_break = |&&(kind, seconds): &&(char, i64)| {
+                let (ticks, mut packets) = (millis(1_000 * seconds), Vec::new());
+                match kind {
+                    'p' => muxer.write_picture(&[0; 20], true, (ticks, ticks), &mut packets),
+                    _ => muxer.write_sound(&[0; 20], ticks, &mut packets),
+                }
+                let steps = packets.as_chunks().0.iter().map(|it| tracker.push(Packet(it)));
+                steps.filter(|&it| it == Some(PcrStep::Discontinuity)).count() > 0
+            };
+            Vec::from_iter(frames.iter().filter(is_break).copied())
+        };
+        assert_eq!(breaks(&[('p', 1), ('s', 1), ('s', 25), ('p', 25), ('s', 26)]), [('s', 25)]);
+        assert_eq!(breaks(&[('p', 1), ('s', 1), ('p', 25), ('s', 25), ('p', 26)]), [('p', 25)]);
+        assert_eq!(breaks(&[('p', 1), ('s', 1), ('p', 3), ('p', 5), ('p', 7), ('s', 7)]), []);
     }
 
     #[test]

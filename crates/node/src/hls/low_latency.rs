@@ -23,6 +23,15 @@ impl Segmenter {
         Self { first, first_breaks, lengths, open_parts, ..Self::default() }
     }
 
+    /// Says, after each generation, how long ago the stream began. Dates go by the video, but leap at a break.
+    pub fn note_age(&mut self, age: Duration) {
+        let (skipped, measured) = self.skipped;
+        if self.broken && !self.open.is_empty() && measured != Some(self.next_number()) {
+            self.skipped =
+                (skipped.max(age.saturating_sub(self.next_start())), Some(self.next_number()));
+        }
+    }
+
     /// The part that is growing.
     pub fn next_part(&self) -> PartNumber {
         (self.next_number(), self.open_parts.as_ref().map_or(0, |it| it.done.len()))
@@ -51,7 +60,7 @@ impl Segmenter {
             (MediaPlaylist::new(Head { parts, ..head }), self.next_part());
         for segment in listed {
             let number = segment.number;
-            playlist.begin(segment.follows_break, Some(began + segment.start));
+            playlist.begin(segment.follows_break, Some(began + segment.skipped + segment.start));
             if number + LISTED_IN_PARTS >= next {
                 segment.parts.list(&mut playlist, number, segment.begins_at_keyframe, folder);
             }
@@ -60,7 +69,7 @@ impl Segmenter {
         }
         if !self.ended {
             if let Some(parts) = self.open_parts.as_ref().filter(|_| index > 0) {
-                playlist.begin(self.broken, Some(began + self.next_start()));
+                playlist.begin(self.broken, Some(began + self.skipped.0 + self.next_start()));
                 parts.list(&mut playlist, next, self.open_begins_at_keyframe, folder);
             }
             playlist.next_part(format_args!("{folder}/{next}.{index}.ts"));

@@ -44,6 +44,8 @@ struct Segment {
     begins_at_keyframe: bool,
     /// How long the segments before it take to play.
     start: Duration,
+    /// How long the breaks before it lasted.
+    skipped: Duration,
     duration: Duration,
     bytes: Arc<[u8]>,
     parts: Parts,
@@ -86,6 +88,8 @@ pub struct Segmenter {
     sound_gaps: SoundGaps,
     /// The open segment follows a discontinuity.
     broken: bool,
+    /// The open segment's [`Segment::skipped`], and the number of the last segment for which that was measured.
+    skipped: (Duration, Option<u64>),
     ended: bool,
 }
 
@@ -209,6 +213,7 @@ impl Segmenter {
             follows_break,
             begins_at_keyframe: std::mem::take(&mut self.open_begins_at_keyframe),
             start,
+            skipped: self.skipped.0,
             duration,
             bytes,
             parts,
@@ -500,6 +505,19 @@ run/104.ts
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="run/105.1.ts"
 "#;
         assert!(playlist.ends_with(ending), "{playlist}");
+    }
+
+    #[test]
+    fn low_latency_dates_leap_by_the_length_of_a_break() {
+        let mut segmenter = Segmenter::low_latency(0, 0);
+        for (seq, frame) in (0..).zip((0..150).chain(1_500..1_650)) {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, frame % 50 == 0, &clock_reading(frame * 40 * 90));
+            segmenter.note_age(Duration::from_millis(frame * 40));
+        }
+        let playlist = segmenter.low_latency_playlist("run", UNIX_EPOCH).unwrap();
+        let dates = playlist.lines().filter_map(|it| it.split_once("1970-01-01T00:")?.1.get(..5));
+        assert_eq!(Vec::from_iter(dates), ["00:00", "00:02", "00:04", "01:00", "01:02", "01:04"]);
     }
 
     /// Low-latency segments of 25 frames a second, with a keyframe after each of these `intervals`.
