@@ -4,4 +4,4 @@
 
 **The fix.** The first segment after a discontinuity is dated by the clock, as on the other playlists, and never earlier than the video would have it.
 
-**Test.** `low_latency_dates_leap_by_the_length_of_a_break`.
+**Tests.** `low_latency_dates_leap_by_the_length_of_a_break`, and `clients/low_latency_dates_leave_out_breaks.mjs`.

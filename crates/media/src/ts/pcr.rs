@@ -89,7 +89,7 @@ impl PcrTracker {
     /// Not every picture has a PCR, and sound may come before it. The first after a gap must not be taken for
     /// the last before it.
     fn jumps_unclocked(&mut self, packet: Packet<'_>) -> bool {
-        let (Some((clock_pid, _)), Some((dts, _))) = (self.last, packet.dts_and_pts()) else {
+        let (Some((clock_pid, pcr)), Some((dts, _))) = (self.last, packet.dts_and_pts()) else {
             return false;
         };
         let dts = MediaTime::from_ticks(dts);
@@ -103,7 +103,8 @@ impl PcrTracker {
             (Some(_), _) if packet.pid() == clock_pid => !self.has_ticked,
             // Sound that returns to a picture which has gone on, or is of another program, is no break.
             (Some(before), Some(&picture)) => {
-                are_apart(dts, picture) && !are_apart(before, picture)
+                let clock = MediaTime::from_ticks((pcr.as_micros() * 9 / 100) as i64);
+                are_apart(dts, picture) && are_apart(dts, clock) && !are_apart(before, picture)
             }
             _ => false,
         };
