@@ -18,6 +18,8 @@ pub fn check(link: &StreamUrl, do_others_watch: impl FnOnce() -> bool) -> Findin
             "Start each origin with --domain, and give the edge an https:// address with no port.",
         );
     }
+    // An app would go on in the clear, but a browser cannot, and such a network may pass only TLS.
+    let link = &StreamUrl { tls: true, ..link.clone() };
     match viewing::watch(viewing::viewer(link).udp(false)) {
         Ok(Trial { pace, .. }) if pace.keeps_up => {
             let wait = pace.first_video.unwrap_or_default();
