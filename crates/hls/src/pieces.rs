@@ -188,6 +188,10 @@ impl Piece {
             is_cut_short: cut.is_cut_short,
             ..Self::default()
         };
+        // Release 0.7 did not say when it cut a piece.
+        if piece.idle.cut_s == 0 {
+            piece.idle.cut_s = piece.end().saturating_sub(NUMBERED_SINCE).as_secs() as u32;
+        }
         piece.sign(cut.previous, cut.follows_jump, cut.stand_ins);
         Some(piece)
     }

@@ -247,6 +247,21 @@ impl<'a, T: Field<'a>> Encoding<'a, T> for Aligned {
     }
 }
 
+/// The last field of a value that says where it ends. An earlier release left it out, and it is then the default.
+pub(crate) struct Appended;
+
+impl<'a, T: Field<'a> + Default> Encoding<'a, T> for Appended {
+    const TAGS: Tags = T::TAGS.forbid();
+
+    fn read(from: &mut Reader<'a>) -> Option<T> {
+        if from.is_empty() { Some(T::default()) } else { T::read(from) }
+    }
+
+    fn write(value: &T, to: &mut Message) {
+        value.write(to);
+    }
+}
+
 /// A list that is malformed if it has more than `N` items.
 pub(crate) struct AtMost<const N: u8>;
 

@@ -14,5 +14,5 @@ pub(crate) use declare::{wire_code, wire_enum, wire_field, wire_newtype, wire_st
 pub use extension::{SignedExtensions, SignedField, Skipped};
 pub(crate) use extension::{read_extensions, signed_fields};
 pub use field::Field;
-pub(crate) use field::{Aligned, AtMost, Bits, Encoding, Micros, Millis};
+pub(crate) use field::{Aligned, Appended, AtMost, Bits, Encoding, Micros, Millis};
 pub(crate) use tags::{PADDING, Tags};

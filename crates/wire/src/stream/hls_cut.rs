@@ -1,6 +1,6 @@
 //! What the origin that writes a stream has decided of its HLS. See `docs/spec/hls-output.md`.
 
-use crate::format::{Bits, Micros, wire_struct};
+use crate::format::{Appended, Bits, Micros, wire_struct};
 use crate::{Epoch, TimeDelta};
 
 wire_struct! {
@@ -49,8 +49,8 @@ wire_struct! {
         pub cues: u32,
         /// The sum of `cues` over all that `previous` leads back to.
         pub earlier_cues: u32,
-        /// The breaks that have come before it.
-        pub idle: HlsIdle,
+        /// The breaks that have come before it. Release 0.7 ends the cut before this, and does not read it.
+        pub idle: HlsIdle as Appended,
     }
 }
 
@@ -75,5 +75,20 @@ wire_struct! {
         pub rendition: u8 as Bits<3>,
         /// The number that the last has there.
         pub last: u32,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{Field, Message, Reader};
+
+    #[test]
+    fn a_cut_of_release_0_7_is_read() {
+        let cut = HlsCut { count: 7, numbers: vec![9; 5], earlier_cues: 3, ..HlsCut::default() };
+        let mut bytes = Message::default();
+        cut.write_value(&mut bytes);
+        let without_idle = &bytes[..bytes.len() - 12];
+        assert_eq!(HlsCut::read_value(&mut Reader::new(without_idle)), Some(cut));
     }
 }
