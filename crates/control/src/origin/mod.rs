@@ -396,6 +396,11 @@ pub fn make_link(
     // With --domain the port is 443, where apps use TLS anyway.
     let tls = paid && args.browsers.offers_apps_tls(&own_name, status);
     let (origin, standby) = args.standby.names(own_name);
+    if standby.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(&origin)) {
+        bail!(
+            "{origin} is this server's own name: --standby or --standby-for must name the other server"
+        );
+    }
     let text = StreamUrl {
         standby,
         stream,
