@@ -51,8 +51,9 @@ impl RewindShare {
             on_edge: demand.in_use.max(demand.needed),
             for_partner: origin.edge_kept_for_partner(),
         };
-        let left =
-            self.rewind.note_live(live, origin.is_active(), origin.is_partner_broadcasting());
+        // No takeover follows a death in a break, so old video must not wait for one.
+        let has_leader = origin.is_partner_broadcasting() && origin.hears_partner(now);
+        let left = self.rewind.note_live(live, origin.is_active(), has_leader);
         match (member, left) {
             (Some(member), _) => member.left_of_edge = left,
             (None, Some(left)) => origin.set_edge_part(left),
