@@ -14,6 +14,8 @@ use swarmcast_proto::wire::{SignedExtensions, Term};
 use swarmcast_proto::{Epoch, Generation, GenerationId, HlsCutter, Manifest, TimeDelta};
 use tempfile::TempDir;
 
+use super::index::Index;
+use super::numbering::{Jump, PLACEHOLDERS};
 use super::standing::Partner;
 use super::tests::{MUXED, segments};
 use super::witness::Witness;
@@ -578,6 +580,95 @@ fn an_old_runs_last_pictures_are_not_listed_after_a_jump_that_a_cache_has_caused
     let videos = listed.values().filter(|it| !it.2.contains(playlist::PLACEHOLDER_FOLDER));
     let film = Vec::from_iter(videos.flat_map(|it| again.pictures_in(&it.2)));
     assert_eq!(film, Vec::from_iter(140..180));
+}
+
+/// A player behind a plain cache, which asks only for numbers that it has not had.
+#[derive(Default)]
+struct Player {
+    seen: Listed,
+    /// The picture after the last that it has been given.
+    reached: u64,
+}
+
+impl Player {
+    fn poll(&mut self, origin: &Origin, seed: u64) {
+        let (listed, had) = (origin.listed_plainly(), self.seen.keys().max().copied());
+        assert!(
+            !gives_a_number_again(&self.seen, &listed),
+            "seed {seed}: a number names two segments"
+        );
+        let is_video = |address: &str| !address.contains(playlist::PLACEHOLDER_FOLDER);
+        let new = listed.iter().filter(|&(&number, it)| Some(number) > had && is_video(&it.2));
+        for picture in new.flat_map(|(_, it)| origin.pictures_in(&it.2)) {
+            assert!(picture >= self.reached, "seed {seed}: picture {picture} came twice");
+            self.reached = picture + 1;
+        }
+        self.seen.extend(listed);
+    }
+}
+
+#[test]
+fn whatever_the_faults_no_number_names_two_segments_and_no_video_comes_twice() {
+    // Each spends most of its time waiting for a disk or for the clock.
+    std::thread::scope(|scope| {
+        (0..60).for_each(|seed| _ = scope.spawn(move || drawn_faults(seed)))
+    });
+}
+
+fn drawn_faults(seed: u64) {
+    let mut draws = blake3::Hasher::new().update(&seed.to_be_bytes()).finalize_xof();
+    let mut draw = |range: Range<u64>| {
+        let mut byte = [0];
+        draws.fill(&mut byte);
+        range.start + u64::from(byte[0]) % (range.end - range.start)
+    };
+    let (mut leader, mut player, mut now) = (first_origin(0..50), Player::default(), 50);
+    for nth in 1..=6 {
+        let (old_disk, calm) = (leader.logged.clone(), draw(45..80));
+        leader.send(now..now + calm);
+        now += calm;
+        player.poll(&leader, seed);
+        assert!(player.reached + 2 * GROUP >= now, "seed {seed}: the player is stuck");
+        let (uncopied, away) = (draw(0..20), draw(45..100));
+        let copied = &leader.logged[..leader.logged.len() - uncopied as usize];
+        let keyframe = now.next_multiple_of(GROUP);
+        let (mut next, from, is_parted) = match draw(0..6) {
+            // The leader dies, or is parted from a standby with the same video or with its own.
+            0 => (Origin::taking_over(copied, nth), now - uncopied, false),
+            fault @ (1 | 2) => {
+                let next = Origin::taking_over(copied, nth);
+                next.has_just_heard_the_other();
+                next.hls.0.state.standing.lock().has_other_video = fault == 2;
+                (next, now - uncopied, true)
+            }
+            // The standby begins an epoch.
+            fault @ (3 | 4) => {
+                let next = Origin::on_disk(&leader.logged, nth);
+                next.has_just_heard_the_other();
+                (next, keyframe, fault == 4)
+            }
+            // Both die, and one returns on an old disk.
+            _ => {
+                // Its numbers will go by the wall clock, which this film outruns.
+                let had = *player.seen.keys().max().unwrap() as u64;
+                while Jump::beyond(&Index::default(), clock::wall(), 0).number <= had + PLACEHOLDERS
+                {
+                    sleep(Duration::from_millis(100));
+                }
+                (Origin::on_disk(&old_disk, nth), keyframe, false)
+            }
+        };
+        let is_same_feed =
+            next.next.1.is_some() && !next.hls.0.state.standing.lock().has_other_video;
+        next.encoder = if is_same_feed { leader.encoder } else { nth as u8 };
+        next.send(from..now + away);
+        if is_parted {
+            leader.send(now..now + away);
+            player.poll(&leader, seed);
+        }
+        (leader, now) = (next, now + away);
+        player.poll(&leader, seed);
+    }
 }
 
 #[test]
