@@ -82,3 +82,15 @@ fn a_feed_that_is_late_from_its_first_frame_is_played_within_the_bound_of_its_ar
         }
     }
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn a_feed_that_is_late_from_its_first_frame_is_not_played_late() {
+    let mut swarm = Swarm::default();
+    swarm.promises.late = Some(Default::default());
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.origin().1.connect_with_lag(TimeDelta::secs(10));
+    swarm.run(TimeDelta::secs(10));
+    swarm.gather(1);
+    assert!(swarm.promises.late.unwrap().is_empty(), "known issue: it was taken for new");
+}
