@@ -33,20 +33,22 @@ impl Sender {
         self.children.select(|it| now < it.quiet_at)
     }
 
-    /// Asks the children that follow `epoch` for their newest manifest, by showing them one of an
-    /// `earlier` epoch. A viewer answers that with a `StaleEpoch`, which is paid for here.
+    /// Asks its children for their newest manifest and keyframe. Each comes in a `StaleEpoch`, which is paid for here.
+    /// A viewer of release 0.7 tells only the newest, and only if it follows a later term than one that it is `shown`.
     pub fn ask_for_newest(
         &mut self,
         now: Instant,
-        epoch: Epoch,
-        earlier: &Manifest,
+        shown: Option<(&Manifest, Epoch)>,
         net: &mut impl Net,
     ) {
-        for conn in self.children.select(|it| it.epoch == epoch.tag()) {
-            if let Some(child) = self.children.get_mut(conn) {
-                child.pull_tokens.take(-REQUEST_COST);
+        for conn in self.heard(now) {
+            let Some(child) = self.children.get_mut(conn) else { continue };
+            let shown =
+                shown.filter(|(_, later)| child.epoch == later.tag()).map(|it| it.0.clone());
+            child.pull_tokens.take(-REQUEST_COST * if shown.is_some() { 3.0 } else { 2.0 });
+            for manifests in [Some(Vec::new()), shown.map(|it| vec![it])].into_iter().flatten() {
+                self.say(now, conn, DownstreamBody::Manifests(manifests), net);
             }
-            self.say(now, conn, DownstreamBody::Manifests(vec![earlier.clone()]), net);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Two origins that get the same video at different times. The rig checks that none is played twice.
 
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, Params, TakeoverCause, TimeDelta};
 
-use crate::failover::{active, assert_all_follow, cut, pair_with};
+use crate::failover::{active, assert_all_follow, cut, keep_standby_in_the_dark, pair_with};
 use crate::failover_progress::{ended, finish};
 use crate::rig::*;
 
@@ -41,9 +41,11 @@ fn a_standby_whose_feed_lags_goes_on_from_where_the_origin_was_lost() {
 #[test]
 fn a_standby_whose_feed_lags_repeats_nothing_when_the_two_are_parted() {
     with_lagging_standby(|swarm, lag| {
+        keep_standby_in_the_dark(swarm);
         cut(swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.run(lag * 2 + TimeDelta::secs(8));
-        assert_all_follow(swarm, STANDBY);
+        assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(TakeoverCause::Silent));
+        swarm.assert_all_play();
     });
 }
 
@@ -83,6 +85,7 @@ fn a_standby_that_has_never_heard_the_origin_repeats_no_keyframe_that_was_played
         swarm.run(TimeDelta::millis(offset_ms));
         cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        keep_standby_in_the_dark(&mut swarm);
         let lag = TimeDelta::millis(1_200);
         swarm.origin_at(STANDBY).1.path = Some(Box::new(move |filmed| Some(filmed + lag)));
         swarm.run(TimeDelta::secs(15));
@@ -104,6 +107,7 @@ fn two_encoders_whose_frames_follow_the_picture_in_size_repeat_nothing() {
         for (offset_ms, is_lost) in (0..1_000).step_by(170).zip([true, false].into_iter().cycle()) {
             let (mut swarm, lag) = (pair_with(2, |_| {}), TimeDelta::millis(lag_ms));
             swarm.start_origin(STANDBY, None, WALL_CLOCK);
+            keep_standby_in_the_dark(&mut swarm);
             swarm.origin().1.varies_sizes = true;
             let studio = swarm.origin_at(STANDBY).1;
             (studio.has_own_encoder, studio.varies_sizes) = (true, true);
@@ -141,6 +145,7 @@ fn nor_does_one_that_is_parted_from_the_origin_or_has_never_heard_it() {
         let mut swarm = pair_with(3, |_| {});
         let is_parted = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        keep_standby_in_the_dark(&mut swarm);
         swarm.origin_at(STANDBY).0.role.set_max_feed_lag(TimeDelta::secs(8));
         let studio = swarm.origin_at(STANDBY).1;
         studio.has_own_encoder = true;
@@ -165,6 +170,7 @@ fn a_standby_that_is_not_told_how_far_its_encoder_can_lag_warns_and_repeats_noth
     for (lag_s, is_lost) in [(14, true), (14, false), (28, true)] {
         let mut swarm = pair_with(2, |_| {});
         swarm.start_origin(STANDBY, None, WALL_CLOCK);
+        keep_standby_in_the_dark(&mut swarm);
         swarm.promises.late = Some(Default::default());
         let studio = swarm.origin_at(STANDBY).1;
         studio.has_own_encoder = true;
@@ -404,11 +410,12 @@ fn viewers_learn_the_lag_of_a_standby_that_has_never_heard_the_origin_from_a_key
         swarm.run(TimeDelta::secs(16));
         cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.start_origin(STANDBY, None, WALL_CLOCK + 60);
+        keep_standby_in_the_dark(&mut swarm);
         swarm.origin_at(STANDBY).1.connect_with_lag(lag);
         // The rig counts a feed's lag as lateness.
         (swarm.promises.late, swarm.promises.repeats) = (Some(Default::default()), Some(0));
-        // Its feed begins after that lag, and has nothing new for as long again.
-        swarm.run(lag * 2 + TimeDelta::secs(5));
+        // It takes over once it has a feed and has waited for viewers' word, and has nothing new for as long as the lag.
+        swarm.run(lag.max(Params::DEFAULT.failover.first_patience) + lag + TimeDelta::secs(5));
         assert_all_follow(&swarm, STANDBY);
         assert_eq!(swarm.promises.repeats, Some(0), "{lag:?}");
     }

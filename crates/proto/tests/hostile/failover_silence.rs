@@ -8,7 +8,9 @@ use std::rc::Rc;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{TakeoverCause, TimeDelta};
 
-use crate::failover::{active, assert_all_follow, cut, epochs, pair, pair_with};
+use crate::failover::{
+    active, assert_all_follow, cut, epochs, keep_standby_in_the_dark, pair, pair_with,
+};
 use crate::failover_progress::{end_alone_after, ended, finish};
 use crate::rig::*;
 use crate::successors::join_the_edge;
@@ -210,6 +212,7 @@ fn heartbeats_that_are_released_ever_more_slowly_do_not_put_a_takeover_off_for_l
     for (has_own_encoder, cause) in [(true, TakeoverCause::Delayed), (false, TakeoverCause::Silent)]
     {
         let mut swarm = pair_with(3, |_| {});
+        keep_standby_in_the_dark(&mut swarm);
         let (standby, studio) = swarm.origin_at(STANDBY);
         standby.role.set_max_feed_lag(TimeDelta::ZERO);
         (studio.has_own_encoder, studio.compared_lag) = (has_own_encoder, Some(TimeDelta::ZERO));

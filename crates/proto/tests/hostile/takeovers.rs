@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::net::SocketAddr;
+use std::panic::RefUnwindSafe;
 use std::rc::Rc;
 
 use rand::seq::IndexedRandom;
@@ -20,7 +21,7 @@ use crate::rig::*;
 const ORIGINS: [SocketAddr; 2] = [ORIGIN, STANDBY];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Fault {
+pub enum Fault {
     /// It comes back with this disk.
     Killed(Disk),
     Paused,
@@ -31,6 +32,8 @@ enum Fault {
     Deaf,
     /// The two origins cannot hear each other.
     Parted,
+    /// Nor can the edge reach this one.
+    PartedFromEdge,
     /// The other origin cannot hear this one.
     Unheard,
     DiskHung,
@@ -38,7 +41,7 @@ enum Fault {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Disk {
+pub enum Disk {
     Kept,
     Old,
     Empty,
@@ -68,6 +71,7 @@ impl Fault {
             // An empty one stands for an answer over TCP, whose request would not have come.
             Self::Deaf => to == at || (from == at && bytes.is_empty()),
             Self::Parted => is_between,
+            Self::PartedFromEdge => is_between || (from == at && bytes.is_empty()),
             Self::Unheard => is_between && from == at,
             Self::Killed(_) | Self::Paused | Self::DiskHung | Self::DiskSlow => false,
         }
@@ -75,16 +79,23 @@ impl Fault {
 }
 
 /// Two origins with an edge, apps, and one viewer on HTTP alone, who is the last.
-struct Broadcast {
-    swarm: Swarm,
+pub struct Broadcast {
+    pub swarm: Swarm,
+    /// How much later than the origin's the standby's feed is.
+    lag: TimeDelta,
     faults: Rc<Cell<[Option<Fault>; 2]>>,
 }
 
 impl Broadcast {
     /// This share of all datagrams is lost.
-    fn new(apps: usize, loss: f64, seed: u64) -> Self {
+    pub fn new(apps: usize, loss: f64, seed: u64) -> Self {
+        Self::with(apps, loss, seed, Some(TimeDelta::ZERO))
+    }
+
+    /// The same, with no standby or with one whose feed has this `lag`.
+    pub fn with(apps: usize, loss: f64, seed: u64, lag: Option<TimeDelta>) -> Self {
         let mut swarm = Swarm::drawn(seed);
-        swarm.has_standby = true;
+        swarm.has_standby = lag.is_some();
         let (faults, mut rng) = (Rc::new(Cell::new([None; 2])), ChaCha8Rng::seed_from_u64(seed));
         let present = faults.clone();
         swarm.meddler = Some(Box::new(move |it| {
@@ -95,8 +106,9 @@ impl Broadcast {
                 (!is_lost && !present.get().into_iter().zip(ORIGINS).any(loses)).then_some(it),
             )
         }));
-        let mut broadcast = Self { swarm, faults };
-        ORIGINS.into_iter().for_each(|at| broadcast.start(at, Disk::Empty));
+        let mut broadcast = Self { swarm, faults, lag: lag.unwrap_or_default() };
+        let origins = ORIGINS.into_iter().filter(|&at| at == ORIGIN || lag.is_some());
+        origins.for_each(|at| broadcast.start(at, Disk::Empty));
         let swarm = &mut broadcast.swarm;
         (0..apps).for_each(|_| _ = swarm.join());
         swarm.http = HttpSources::Edge;
@@ -120,10 +132,13 @@ impl Broadcast {
             WALL_CLOCK + swarm.now.as_micros() as u64 / 1_000_000 - lost_s,
         );
         swarm.origin_at(at).0.role.set_edge_budget(Some(Rate::kbps(50_000)));
+        if at == STANDBY && self.lag > TimeDelta::ZERO {
+            swarm.origin_at(at).1.connect_with_lag(self.lag);
+        }
     }
 
     /// Ends the fault of the origin `at`, and begins the `next`.
-    fn set_fault(&mut self, at: SocketAddr, next: Option<Fault>) {
+    pub fn set_fault(&mut self, at: SocketAddr, next: Option<Fault>) {
         println!("{:?}: {next:?} at {at}", self.swarm.now);
         let mut faults = self.faults.get();
         if let Some(Fault::Killed(disk)) =
@@ -404,20 +419,22 @@ fn drawn_takeover(seed: u64) {
     }
 }
 
-#[test]
+/// The seeds with which `draw` fails, and why, among the `usual` or those that the environment names.
 #[expect(clippy::disallowed_methods, reason = "the seeds may come from the environment")]
-fn no_drawn_takeover_repeats_or_reissues_anything_and_all_play_afterwards() {
-    let seeds = std::env::var("TAKEOVERS").unwrap_or("0..100".into());
+pub fn failures_among(usual: &str, draw: impl Fn(u64) + RefUnwindSafe) -> Vec<(u64, String)> {
+    let seeds = std::env::var("TAKEOVERS").unwrap_or(usual.into());
     let (from, to) = seeds.split_once("..").unwrap();
     let failure = |seed: u64| {
         println!("seed {seed}");
-        let panic = std::panic::catch_unwind(|| drawn_takeover(seed)).err()?;
+        let panic = std::panic::catch_unwind(|| draw(seed)).err()?;
         Some((seed, panic.downcast_ref::<String>().cloned().unwrap_or_default()))
     };
-    assert_eq!(
-        Vec::from_iter((from.parse().unwrap()..to.parse().unwrap()).filter_map(failure)),
-        []
-    );
+    (from.parse().unwrap()..to.parse().unwrap()).filter_map(failure).collect()
+}
+
+#[test]
+fn no_drawn_takeover_repeats_or_reissues_anything_and_all_play_afterwards() {
+    assert_eq!(failures_among("0..100", drawn_takeover), []);
 }
 
 #[test]

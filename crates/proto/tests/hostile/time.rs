@@ -9,7 +9,7 @@ use swarmcast_proto::wire::{
 };
 use swarmcast_proto::{Event, TimeDelta};
 
-use crate::failover::{assert_all_follow, pair_with};
+use crate::failover::{assert_all_follow, pair, pair_with};
 use crate::rig::*;
 
 /// Loses every request for the time that is sent to a server. Returns who has sent them.
@@ -51,9 +51,9 @@ fn have_signed(swarm: &mut Swarm, root: TimeNonce) -> SignedTime {
 #[test]
 fn everyone_plays_the_standbys_video_without_asking_anybody_for_its_time() {
     for offset_ms in (0..1_000).step_by(250) {
-        let mut swarm = pair_with(0, |_| {});
+        let mut swarm = pair();
         swarm.join_with_no_peers();
-        swarm.gather(8);
+        swarm.gather(0);
         swarm.run(TimeDelta::millis(offset_ms));
         let askers = lose_time_requests(&mut swarm);
         swarm.origin_at(STANDBY).0.rewrite = Some(Box::new(|message| {
@@ -202,14 +202,28 @@ fn a_reading_of_an_origin_that_has_since_been_frozen_does_not_date_the_standbys_
 
 #[test]
 fn what_a_standby_kept_through_its_own_freeze_is_not_played_as_live() {
-    for offset_ms in (0..1_200).step_by(150) {
+    // If it has yet to match a keyframe, it cannot tell its lag, and viewers wait 30 s.
+    after_a_frozen_standbys_takeover(40).for_each(|it| assert_all_follow(&it, STANDBY));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_standby_that_has_just_been_frozen_is_watched_within_twelve_seconds() {
+    let all_play = |swarm: Swarm| swarm.audience.iter().all(|&it| swarm.is_playing(it));
+    assert!(
+        after_a_frozen_standbys_takeover(12).all(all_play),
+        "known issue: it waits out any lag"
+    );
+}
+
+fn after_a_frozen_standbys_takeover(seconds: i64) -> impl Iterator<Item = Swarm> {
+    (0..1_200).step_by(150).map(move |offset_ms| {
         let mut swarm = pair_with(3, |_| {});
         swarm.freeze_machine(STANDBY, TimeDelta::secs(20));
         swarm.origin_at(STANDBY).1.lose_backlog();
         swarm.run(TimeDelta::millis(offset_ms));
         swarm.hosts.remove(&ORIGIN);
-        // If it has yet to match a keyframe, it cannot tell its lag, and viewers wait 30 s.
-        swarm.run(TimeDelta::secs(40));
-        assert_all_follow(&swarm, STANDBY);
-    }
+        swarm.run(TimeDelta::secs(seconds));
+        swarm
+    })
 }

@@ -18,6 +18,7 @@ mod ladder_sequel;
 mod late_sound;
 mod likeness;
 mod log_lag;
+mod measured_rendition;
 mod named_pipe;
 mod operator;
 mod parameter_sets;
@@ -486,6 +487,7 @@ pub struct Ingest {
     reports: Receiver<Report>,
     source_keyframes: Receiver<TimestampedBytes>,
     /// Follows the first rendition, if that is the encoder's own.
+    measured: measured_rendition::MeasuredRendition,
     keyframes: KeyframeReader,
     frame_sizes: FrameSizeReader,
     novelty: NoveltyReader,
@@ -526,6 +528,7 @@ impl Ingest {
             renditions,
             reports: receiver,
             source_keyframes: tapped,
+            measured: Default::default(),
             keyframes: KeyframeReader::default(),
             frame_sizes: FrameSizeReader::default(),
             novelty: NoveltyReader::default(),
@@ -747,16 +750,20 @@ impl Ingest {
                 let (came, picture) = self.source_keyframes.try_recv().ok()?;
                 Some((self.dates[0].of(came), picture))
             }
-            _ if part.rendition == 0 => self.keyframes.push(part),
-            _ => None,
+            _ => {
+                if self.measured.changes_to(part.rendition, part.came) {
+                    (self.keyframes, self.frame_sizes, self.novelty) = Default::default();
+                }
+                (part.rendition == self.measured.current).then(|| self.keyframes.push(part))?
+            }
         };
         keyframe.inspect(|(came, picture)| self.novelty.note_keyframe(*came, picture))
     }
 
-    /// The sizes of the first rendition's frames that `part` completes. A keyframe's is left out.
+    /// The sizes of the measured rendition's frames that `part` completes. A keyframe's is left out.
     /// Over a still picture, they stand for whatever is new.
     pub fn frame_sizes(&mut self, part: &Part) -> Vec<Option<usize>> {
-        if part.rendition > 0 {
+        if part.rendition != self.measured.current {
             return Vec::new();
         }
         let sizes = self.frame_sizes.push(part);

@@ -141,7 +141,7 @@ wire_enum! {
         Relay(proof: Box<CredentialProof>) = 8,
         /// Stream data.
         Coded(packet: CodedPacket<'a>) = 1,
-        /// As many manifests as [`Downstream::manifests_per_message`] allows.
+        /// As many manifests as [`Downstream::manifests_per_message`] allows. With none, an origin asks for its child's newest.
         Manifests(manifests: Vec<Manifest>) = 2,
         /// The pull with this request id will not be served.
         Reject(request_id: u8) = 3,

@@ -297,6 +297,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                     is_deaf: echo & 8192 > 0,
                     is_input_over: echo & 16384 > 0,
                     is_following: echo & 32768 > 0,
+                    unix_s: (echo & 65536 > 0).then_some(stamp >> 30),
                     epoch,
                     is_active,
                     stamp,

@@ -38,7 +38,8 @@ struct LastSource {
 
 #[derive(Clone, Copy)]
 struct Keyframe {
-    hash: u64,
+    /// The upper half of its hash, as in [`Manifest::picture_id`](crate::Manifest::picture_id).
+    hash: u32,
     came: Instant,
 }
 
@@ -48,7 +49,9 @@ pub(super) struct FeedLag {
     /// Oldest first, and all dated by our clock.
     own: VecDeque<Keyframe>,
     partners: VecDeque<Keyframe>,
-    /// What the last of those was made from.
+    /// The whole hash of our latest.
+    latest_hash: u64,
+    /// What the last of the other's was made from.
     last_report: Option<KeyframeReport>,
     /// Our keyframes so far are of a source that has been replaced.
     has_new_source: bool,
@@ -68,6 +71,7 @@ impl FeedLag {
             history,
             own,
             partners,
+            latest_hash: 0,
             last_report,
             has_new_source,
             last_source: None,
@@ -99,7 +103,9 @@ impl FeedLag {
 
     /// Returns a name for the picture, unless it is one that recurs.
     pub fn on_keyframe(&mut self, came: Instant, picture: &[u8]) -> Option<u32> {
-        let hash = u64::from_be_bytes(*blake3::hash(picture).as_bytes().first_chunk().unwrap());
+        self.latest_hash =
+            u64::from_be_bytes(*blake3::hash(picture).as_bytes().first_chunk().unwrap());
+        let hash = (self.latest_hash >> 32) as u32;
         // If we forgot a loop's last round before the other's, we would seem to lag by the whole loop.
         for list in [&mut self.own, &mut self.partners] {
             list.retain(|it| came - it.came <= self.history * 2);
@@ -109,12 +115,12 @@ impl FeedLag {
             self.own.clear();
         }
         push(&mut self.own, Keyframe { hash, came });
-        is_new.then_some((hash >> 32) as u32)
+        is_new.then_some(hash)
     }
 
     /// Our latest keyframe, for a heartbeat whose clock `stamp` reads.
     pub fn report(&self, stamp: impl Fn(Instant) -> u64) -> Option<KeyframeReport> {
-        self.own.back().map(|it| KeyframeReport { hash: it.hash, stamp: stamp(it.came) })
+        self.own.back().map(|it| KeyframeReport { hash: self.latest_hash, stamp: stamp(it.came) })
     }
 
     /// The same for our frames' sizes, if the other's latest keyframes are not ours, or ours recur.
@@ -147,11 +153,25 @@ impl FeedLag {
     /// The other's latest keyframe `came` then, by our clock.
     fn on_report(&mut self, came: Instant, report: KeyframeReport) {
         if self.last_report.replace(report) != Some(report) {
-            push(&mut self.partners, Keyframe { hash: report.hash, came });
+            push(&mut self.partners, Keyframe { hash: (report.hash >> 32) as u32, came });
         } else if let Some(last) = self.partners.back_mut() {
             // The heartbeat that was held up least dates it best.
             last.came = last.came.min(came);
         }
+    }
+
+    /// A viewer has shown us that the other had the keyframe of this name by the time that it `came`.
+    pub fn on_shown(&mut self, came: Instant, hash: u32) {
+        match self.partners.iter_mut().rfind(|it| it.hash == hash && came - it.came <= self.history)
+        {
+            Some(known) => known.came = known.came.min(came),
+            None => push(&mut self.partners, Keyframe { hash, came }),
+        }
+    }
+
+    /// The lag, if both have had the very same keyframe.
+    pub fn by_name(&self) -> Option<TimeDelta> {
+        self.matches().next().and(self.measured())
     }
 
     /// When we and the other got each keyframe that both have had, newest first. A picture that
@@ -255,7 +275,10 @@ impl FeedLag {
         // What was compared may have been a film that each encoder had of its own, so it never shortens a skip below this.
         let least = self.declared.unwrap_or(UNKNOWN_FEED_LAG);
         let most = self.compared.map_or(self.history, |it| it.max(least));
-        let lag = self.measured().or(self.has_other_encoder().then_some(most));
+        // The other may name the keyframes of a rendition that we lack.
+        let is_unlike =
+            self.has_other_encoder() || (self.own.is_empty() && !self.partners.is_empty());
+        let lag = self.measured().or(is_unlike.then_some(most));
         lag.unwrap_or_default().max(self.most_in_a_loop().unwrap_or_default())
     }
 

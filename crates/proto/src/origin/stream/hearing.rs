@@ -16,6 +16,10 @@ const ROUND_INTERVAL: TimeDelta = TimeDelta::millis(60);
 /// A round goes to so many children at most, and the next to others. The nearest of them decides how long it takes.
 const MOST_ASKED: usize = 12;
 
+/// While all is well, children that have never answered are pinged this often, with a number that is in no round.
+const CENSUS_INTERVAL: TimeDelta = TimeDelta::secs(1);
+const CENSUS: u16 = u16::MAX - 1;
+
 /// A round of pings: whom to send them to, and their numbers.
 pub(super) type Round = (Vec<ConnectionId>, Range<u16>);
 
@@ -25,12 +29,37 @@ pub(super) struct Hearing {
     last_round: Option<Instant>,
     /// Each child and round that has been asked in the present silence, with a bit for each answer.
     answers: Vec<(ConnectionId, u16, u8)>,
+    /// The children that are known to answer, up to [`MOST_ASKED`]. Those of release 0.7 do not.
+    answering: Vec<ConnectionId>,
+    last_census: Option<Instant>,
 }
 
 impl Hearing {
     /// A silence has ended, and what was asked during it says nothing of the next.
     pub fn forget(&mut self) {
         self.answers.clear();
+    }
+
+    /// Whether any child is known to answer pings.
+    pub fn can_be_tested(&self) -> bool {
+        !self.answering.is_empty()
+    }
+
+    /// A ping for some of the `children`, if one is due, to find out which answer.
+    pub fn poll_census(
+        &mut self,
+        now: Instant,
+        children: impl FnOnce() -> Vec<ConnectionId>,
+    ) -> Option<Round> {
+        if self.last_census.is_some_and(|it| now - it < CENSUS_INTERVAL) {
+            return None;
+        }
+        self.last_census = Some(now);
+        let mut children = children();
+        self.answering.retain(|it| children.contains(it));
+        children.retain(|it| !self.answering.contains(it));
+        children.truncate(MOST_ASKED - self.answering.len());
+        Some((children, CENSUS..CENSUS + 1))
     }
 
     /// The round to send to some of these `children`, if one is due.
@@ -49,6 +78,9 @@ impl Hearing {
 
     /// Takes a `child`'s answer to the ping of this `number`. Returns whether that shows our hearing to be sound.
     pub fn on_pong(&mut self, child: ConnectionId, number: u16) -> bool {
+        if !self.answering.contains(&child) && self.answering.len() < MOST_ASKED {
+            self.answering.push(child);
+        }
         let round = number / u16::from(PINGS);
         let asked = self.answers.iter_mut().find(|it| (it.0, it.1) == (child, round));
         asked.is_some_and(|(.., answered)| {

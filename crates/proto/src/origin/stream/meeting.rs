@@ -16,6 +16,11 @@ const CHOOSING: TimeDelta = TimeDelta::secs(1);
 /// A viewer that lives on leases calls about this often.
 const CALL_MEMORY: TimeDelta = TimeDelta::secs(26);
 
+/// Those who watch over HTTP fetch something more often than this.
+const FETCHING: TimeDelta = TimeDelta::secs(4);
+/// Requests that were on their way as the origins were parted have come within this long.
+const IN_FLIGHT: TimeDelta = TimeDelta::millis(500);
+
 /// What an active origin is to do about the other's higher term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -38,16 +43,27 @@ pub(super) struct Meeting {
     pub partner_stood_by: Option<Instant>,
     /// See [`Heartbeat::outranks`].
     pub outranks: Option<Epoch>,
+    /// When live video was last fetched from us over HTTP, by an edge or a player.
+    served: Option<Instant>,
+    /// When we were last asked for objects of a higher term, by someone who could not get them from its origin.
+    stranded: Option<Instant>,
 }
 
 impl Meeting {
     /// One origin leads, and the other stands by.
     pub fn on_agreement(&mut self) {
-        *self = Self { in_swarms: self.in_swarms, woke: self.woke, ..Self::default() };
+        let Self { in_swarms, woke, served, .. } = *self;
+        *self = Self { in_swarms, woke, served, ..Self::default() };
     }
 
     pub fn on_lease_request(&mut self, now: Instant) {
         self.calls = (self.calls(now) + 1.0, now);
+    }
+
+    /// Notes whether live video has just been fetched over HTTP, and whether a higher term's has been asked for in vain.
+    pub fn on_fetches(&mut self, now: Instant, was_served: bool, was_stranded: bool) {
+        self.served = was_served.then_some(now).or(self.served);
+        self.stranded = was_stranded.then_some(now).or(self.stranded);
     }
 
     fn calls(&self, now: Instant) -> f64 {
@@ -62,6 +78,22 @@ impl Meeting {
         } else {
             (self.in_swarms + self.calls(now)).round() as u32
         }
+    }
+
+    /// Swarms have followed the term `theirs` `since` then, and its origin is not heard. Whoever fetches from us may not
+    /// reach it either, so we go on for them. If they follow it and cannot, we take the lead back: once, and not if our
+    /// own term began on a guess.
+    pub fn judge_unheard(
+        &self,
+        now: Instant,
+        since: Instant,
+        theirs: Epoch,
+        is_guess: bool,
+    ) -> Option<Verdict> {
+        if self.stranded > Some(since + IN_FLIGHT) && !is_guess && self.outranks.is_none() {
+            return Some(Verdict::Outrank(theirs));
+        }
+        self.served.is_none_or(|it| now - it > FETCHING).then_some(Verdict::GiveWay)
     }
 
     /// Takes a new heartbeat of a partner that is active in a higher term than `ours`.

@@ -15,6 +15,8 @@ pub(super) struct Pulse {
     /// The longest gap in the last period, and in this one.
     longest: [TimeDelta; 2],
     period_began: Instant,
+    /// When heartbeats of one run last came again after an outage.
+    mended: Option<Instant>,
 }
 
 impl Pulse {
@@ -26,6 +28,16 @@ impl Pulse {
         if gap < params.timeout {
             self.longest[1] = self.longest[1].max(gap);
         }
+    }
+
+    /// The partner's heartbeats have come again after an outage, through which it has lived.
+    pub fn on_mended(&mut self, now: Instant) {
+        self.mended = Some(now);
+    }
+
+    /// Whether the link has lately failed, so that a silence is more likely its fault again than a death.
+    pub fn is_unreliable(&self, now: Instant) -> bool {
+        self.mended.is_some_and(|it| now - it < MEMORY)
     }
 
     pub fn patience(&self, params: &FailoverParams) -> TimeDelta {

@@ -40,8 +40,10 @@ struct LastPlay {
     /// The first generation that has been neither played nor reported skipped.
     expected: GenerationId,
     position: Position,
-    /// The standby signed it. If the other origin began the epoch, the two have one encoder, so names show any repeat.
+    /// The standby signed it.
     is_standbys: bool,
+    /// The date of the first play of all.
+    first_date: Instant,
     at: Instant,
     delay: TimeDelta,
 }
@@ -148,10 +150,12 @@ impl Splicer {
         let Some(last) = self.last.filter(|last| last.position.0 != run) else { return false };
         let shown = self.shown_lag.filter(|&(of, _)| of == run);
         let lag = shown.map_or(LONGEST_FEED_LAG, |(_, lag)| lag + SKEW);
+        // The origin that began our epoch has the same encoder, so names show any repeat since we began to play.
+        let has_same_names = last.position.0.is_standby() == run.is_standby();
+        let unnamed_until = if has_same_names { last.first_date } else { last.at - last.delay };
         let may_be_older = manifest.is_lag_unknown()
-            && last.position.0.is_standby() != run.is_standby()
             && last.is_standbys != run.is_standby()
-            && now - delay - lag < last.at - last.delay;
+            && now - delay - lag < unnamed_until;
         may_be_older || self.played_before(now, manifest).is_some()
     }
 
@@ -294,7 +298,9 @@ impl Splicer {
                 }
                 let (expected, delay) = (id.next(), *delay);
                 let is_standbys = generation.manifest().term().is_standby();
-                self.last = Some(LastPlay { expected, position, is_standbys, at: now, delay });
+                let first_date = self.last.map_or(now - delay, |it| it.first_date);
+                self.last =
+                    Some(LastPlay { expected, position, is_standbys, first_date, at: now, delay });
             }
             _ => {}
         }

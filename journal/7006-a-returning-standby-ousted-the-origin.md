@@ -1,0 +1,9 @@
+# 7006. A returning standby ousted a healthy origin
+
+**Found by** the outside check of 0.7.0, operator 7. A standby with a ladder came back after 33 s, and took over, saying that the other had fallen behind the feed.
+
+**Cause.** It took the 30 s that `swarmcast send` gave it again for frames that the other owed.
+
+**Fix.** While a feed gains on its own dates it is a backlog, and the comparison with the other's progress begins again.
+
+**Tests.** `a_standby_that_returns_with_a_backlog_leaves_the_origin_in_its_place` and `returning_standby_ousts_a_healthy_origin.py`.
