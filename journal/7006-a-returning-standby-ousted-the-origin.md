@@ -4,6 +4,8 @@
 
 **Cause.** It took the 30 s that `swarmcast send` gave it again for frames that the other owed.
 
-**Fix.** While a feed gains on its own dates it is a backlog, and the comparison with the other's progress begins again.
+**Fix.** The frame rate, which bounds what the other owes, is now counted by the feed's own clock.
+
+**What failed.** Beginning the comparison again whenever the feed gained on its dates passed in simulation, and not on real processes.
 
 **Tests.** `a_standby_that_returns_with_a_backlog_leaves_the_origin_in_its_place` and `returning_standby_ousts_a_healthy_origin.py`.

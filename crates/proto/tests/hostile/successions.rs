@@ -9,7 +9,7 @@ use swarmcast_proto::{
 
 use crate::failover::{assert_all_follow, cut, epochs, pair_with, terms};
 use crate::rig::*;
-use crate::takeovers::Broadcast;
+use crate::takeovers::{Broadcast, Disk, Fault};
 
 #[test]
 fn healthy_origins_never_change_places_though_packets_are_lost_and_viewers_come() {
@@ -20,6 +20,28 @@ fn healthy_origins_never_change_places_though_packets_are_lost_and_viewers_come(
             swarm.run(TimeDelta::secs(10));
         }
         assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_death_just_after_a_false_alarm_leaves_no_hole_in_what_the_edge_is_served() {
+    for offset_ms in (0..1_000).step_by(70) {
+        let mut broadcast = Broadcast::new(0, 0.0, 0);
+        let since = broadcast.swarm.now;
+        let death = Some(Fault::Killed(Disk::Kept));
+        for (fault, time_ms) in
+            [(None, offset_ms), (Some(Fault::Parted), 400), (None, 300), (death, 10_000)]
+        {
+            broadcast.set_fault(ORIGIN, fault);
+            broadcast.swarm.run(TimeDelta::millis(time_ms));
+        }
+        let swarm = &broadcast.swarm;
+        assert_all_follow(swarm, STANDBY);
+        assert_eq!(
+            swarm.lost_since(swarm.audience[0], since),
+            TimeDelta::ZERO,
+            "at {offset_ms} ms"
+        );
     }
 }
 
