@@ -46,6 +46,19 @@ fn a_death_just_after_a_false_alarm_leaves_no_hole_in_what_the_edge_is_served() 
 }
 
 #[test]
+fn an_origin_that_goes_on_for_the_edge_takes_the_swarm_back_when_the_other_dies() {
+    let mut broadcast = Broadcast::new(3, 0.0, 0);
+    let since = broadcast.swarm.now;
+    for fault in [Fault::PartedFromEdge, Fault::Killed(Disk::Kept)] {
+        broadcast.set_fault(STANDBY, Some(fault));
+        broadcast.swarm.run(TimeDelta::secs(8));
+    }
+    let swarm = &broadcast.swarm;
+    assert_all_follow(swarm, ORIGIN);
+    assert!(swarm.audience.iter().all(|&it| swarm.lost_since(it, since) == TimeDelta::ZERO));
+}
+
+#[test]
 fn a_link_that_comes_and_goes_changes_the_leader_once() {
     let mut swarm = pair_with(3, |_| {});
     let is_cut = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
