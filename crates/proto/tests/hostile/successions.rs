@@ -55,7 +55,8 @@ fn an_origin_that_goes_on_for_the_edge_takes_the_swarm_back_when_the_other_dies(
     }
     let swarm = &broadcast.swarm;
     assert_all_follow(swarm, ORIGIN);
-    assert!(swarm.audience.iter().all(|&it| swarm.lost_since(it, since) == TimeDelta::ZERO));
+    // They change to a branch that left theirs long ago, so they may need a keyframe.
+    assert!(swarm.audience.iter().all(|&it| swarm.lost_since(it, since) <= KEYFRAME_INTERVAL));
 }
 
 #[test]

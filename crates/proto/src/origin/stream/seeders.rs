@@ -79,6 +79,20 @@ impl Seeders {
         self.verifier.unix_s(now)
     }
 
+    /// Takes the `recent` end of our own log, the last of which may not have got out. They are offered as old ones are, with no push.
+    pub fn offer_again(
+        &mut self,
+        now: Instant,
+        recent: impl Iterator<Item = Generation>,
+        max_delay: TimeDelta,
+    ) {
+        for generation in recent {
+            self.extend_to(now, generation.id().epoch.rendition, false);
+            self.of_rendition(generation.id().epoch.rendition).on_followed(generation.id());
+            self.push(now - max_delay, generation);
+        }
+    }
+
     pub fn set_wall_clock(&mut self, now: Instant, unix_s: u64) {
         self.verifier.wall_clock = (unix_s, now);
         for authorizer in self.all.iter_mut().flat_map(|it| &mut it.sender.authorizer) {
