@@ -60,6 +60,23 @@ fn an_origin_that_goes_on_for_the_edge_takes_the_swarm_back_when_the_other_dies(
 }
 
 #[test]
+fn an_origin_that_cannot_tell_its_lag_says_so_in_every_rendition_from_the_first_keyframe() {
+    for skew in [0, 200].map(TimeDelta::millis) {
+        let mut swarm = Swarm::default();
+        swarm.has_standby = true;
+        swarm.start_origin(STANDBY, None, WALL_CLOCK);
+        let studio = swarm.origin_at(STANDBY).1;
+        (studio.ladder, studio.skew, studio.camera_off) = (vec![6, 3], skew, true);
+        swarm.run(TimeDelta::millis(4_990));
+        swarm.origin_at(STANDBY).1.camera_off = false;
+        swarm.run(TimeDelta::secs(3));
+        let keyframes =
+            swarm.promises.synced.values().map(|it| it.manifest()).filter(|it| it.keyframe);
+        assert!(keyframes.clone().count() >= 6 && keyframes.clone().all(Manifest::is_lag_unknown));
+    }
+}
+
+#[test]
 fn a_link_that_comes_and_goes_changes_the_leader_once() {
     let mut swarm = pair_with(3, |_| {});
     let is_cut = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
