@@ -1,8 +1,10 @@
-"""A write to the player that is held up inside the kernel hands over video that is over 8 s old. It is reported as `late`.
+"""A write to the player that is held up inside the kernel hands over video that is over 8 s old.
 
+It is reported as `late`. strace stands in for a stalled disk or machine: it holds one write for 9 s, once the call has
+begun. The control has no delay.
 usage, as root, with strace: python3 held_write_arrives_late.py target/release/swarmcast
-strace stands in for a stalled disk or machine: it holds one write for 9 s, once the call has begun. The control has no delay.
 """
+
 import sys
 
 sys.dont_write_bytecode = True
