@@ -495,6 +495,8 @@ pub struct Ingest {
     earliest: Instant,
     /// How many inputs have not ended.
     open: usize,
+    /// One has come to its end, so the broadcast will too, whatever becomes of the others.
+    has_any_ended: bool,
     /// How many are pipes.
     pipes: usize,
     damage: Vec<Damage>,
@@ -535,6 +537,7 @@ impl Ingest {
             operator: Operator::default(),
             earliest: clock::now(),
             open: 0,
+            has_any_ended: false,
             pipes: 0,
             damage: Vec::new(),
             dates: Vec::new(),
@@ -601,7 +604,7 @@ impl Ingest {
     }
 
     /// The next thing read, if any. Do not call it after the end or an error. An input that fails
-    /// is only logged, while there are others.
+    /// is only logged, unless all do.
     pub fn poll(&mut self) -> Result<Option<Input>, IngestError> {
         loop {
             let until = if self.open == 0 { Instant::NEVER } else { clock::now() };
@@ -630,8 +633,9 @@ impl Ingest {
                         self.undated[index].push(part);
                         continue;
                     }
+                    self.has_any_ended = true;
                 }
-                Err(error) if self.open == 1 => return Err(error),
+                Err(error) if self.open == 1 && !self.has_any_ended => return Err(error),
                 Err(error) => tracing::warn!("Rendition {index} has failed: {error}"),
             }
             self.open -= 1;

@@ -180,3 +180,18 @@ fn a_ladder_puts_out_the_last_pictures_of_a_udp_sender_that_has_fallen_silent() 
         pictures += report.unwrap().0.unwrap().frames;
     }
 }
+
+#[test]
+fn the_broadcast_ends_if_any_input_does_whichever_closes_last() {
+    for order in [[true, false], [false, true], [false, false]] {
+        let mut builder = Ingest::builder(Renditions::Inputs, Waker::noop().clone()).unwrap();
+        for (sender, ends_well) in [builder.sender(), builder.sender()].iter().zip(order) {
+            sender.send(if ends_well {
+                Ok(None)
+            } else {
+                Err(swarmcast_media::InputError::Empty.into())
+            });
+        }
+        assert_eq!(builder.build().poll().ok(), order.contains(&true).then_some(Some(Input::End)));
+    }
+}
