@@ -60,6 +60,12 @@ impl Saver {
         }
     }
 
+    /// What to call if the segment that came with this `digest` turns out to have changed.
+    pub fn on_change(&self, sequence: u64, digest: [u8; 8]) -> impl FnOnce() + Send + use<> {
+        let wants = Arc::downgrade(&self.wants);
+        move || _ = wants.upgrade().map(|it| it.lock().note_change(clock::now(), sequence, digest))
+    }
+
     /// It has finished with that news.
     pub fn release(&self) {
         self.wants.lock().release(clock::now());

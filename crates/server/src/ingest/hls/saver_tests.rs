@@ -240,6 +240,33 @@ fn so_it_is_if_each_reload_has_other_addresses_and_a_restart_among_those_loses_n
 }
 
 #[test]
+fn an_encrypted_segment_that_was_still_being_uploaded_is_fetched_until_two_answers_agree() {
+    let url: Url = "https://cdn.example/live.m3u8".parse().unwrap();
+    let text =
+        "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI=\"k\"\n#EXTINF:2,\n0\n";
+    let (playlist, now) = (Playlist::parse(text, &url, &Variables::new()).unwrap(), Instant::ZERO);
+    let (mut wants, entry) = (Wants::new(Duration::from_secs(1_000), now), &playlist.segments[0]);
+    wants.list(now, &playlist, &Cursor::new(&url).advance(now, &playlist));
+    let mut listings = Listings::default();
+    let mut answer = |wants: &mut Wants, blocks: usize| {
+        let (name, bytes) = (String::new(), vec![7; 16 * blocks]);
+        let object =
+            Object { name, digest: digest_of(&bytes), duration: entry.duration, bytes, init: None };
+        let saving = wants.take(now, entry, Ok(&object));
+        saving.iter().for_each(|it| listings.push(&it.label.write(&[], &object.bytes), true));
+        object.digest
+    };
+    let (first, later) = (answer(&mut wants, 10), now + TimeDelta::secs(100));
+    assert!(wants.next(later).is_none());
+    wants.note_change(now, 0, first);
+    let digests = [20, 30, 30].map(|blocks| wants.next(later).map(|_| answer(&mut wants, blocks)));
+    assert!(wants.next(later).is_none());
+    let exported =
+        Vec::from_iter(listings.finish().labels().iter().map(|it| Some(it.digest.to_be_bytes())));
+    assert_eq!(exported, [digests[2]]);
+}
+
+#[test]
 fn a_segment_that_is_its_parts_is_not_saved_again() {
     let site = Site { has_parts: true, ..Site::of(vec![packager(0, film('m', 0..10))]) };
     let bytes: usize = site.follow(20).0.iter().map(|it| it.1.len()).sum();

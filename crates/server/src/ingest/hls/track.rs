@@ -230,9 +230,11 @@ impl Track {
     fn check_length_later(&self, entry: &Entry, digest: [u8; 8], len: u64) {
         let (upstream, events, number) = (self.upstream.clone(), self.events.clone(), self.number);
         let (url, pause) = (entry.url.clone(), entry.duration.mul_f64(CHECKED_AFTER));
+        let save_again = self.saver.as_ref().map(|it| it.on_change(entry.sequence, digest));
         thread::spawn(move || {
             thread::sleep(pause.min(LATEST_CHECK));
             if upstream.has_other_length(&url, len, PLAYLIST_TIMEOUT) {
+                save_again.into_iter().for_each(|it| it());
                 _ = events.send((number, Event::Changed(digest)));
             }
         });

@@ -63,6 +63,8 @@ struct Slot {
     span: Option<Span>,
     listed: Instant,
     is_tried: bool,
+    /// Its server has been seen to change it, so it is whole only once two answers agree.
+    is_changing: bool,
     /// How long to wait after the next answer that costs a whole download and is of no use.
     backoff: Duration,
     turn: Turn,
@@ -149,7 +151,16 @@ impl Wants {
             let entry = entry.clone();
             age += entry.duration;
             let (backoff, listed) = (entry.duration.max(RETRY_INTERVAL), now);
-            let slot = Slot { entry, label, span: None, listed, is_tried: false, backoff, turn };
+            let slot = Slot {
+                entry,
+                label,
+                span: None,
+                listed,
+                is_tried: false,
+                is_changing: false,
+                backoff,
+                turn,
+            };
             self.slots.insert(label.sequence, slot);
             if age > MAX_AGE {
                 break;
@@ -169,6 +180,14 @@ impl Wants {
     pub fn release(&mut self, now: Instant) {
         let held = self.slots.values_mut().filter(|it| it.turn == Turn::Held);
         held.for_each(|it| it.turn = Turn::Due(now));
+    }
+
+    /// The segment that came with this `digest` has another length by now.
+    pub fn note_change(&mut self, now: Instant, sequence: u64, digest: [u8; 8]) {
+        let is_it = |it: &&mut Slot| it.label.digest == u64::from_be_bytes(digest);
+        if let Some(slot) = self.slots.get_mut(&sequence).filter(is_it) {
+            (slot.turn, slot.span, slot.is_changing) = (Turn::Due(now), None, true);
+        }
     }
 
     /// The segment that has been due for longest. What has failed is not tried again
@@ -221,9 +240,10 @@ impl Wants {
         slot.turn = Turn::Due(now + delta(pause));
         if let Some(object) = object {
             let reading = Reading::of(object.init_bytes(), &object.bytes);
-            (slot.label.digest, slot.span) = (digest, reading.span());
+            slot.is_changing &= is_new;
+            (slot.label.digest, slot.span) = (digest, reading.span().filter(|_| !slot.is_changing));
             slot.label.ends_segment = !is_doubtful(entry, &object.bytes, reading);
-            if slot.label.ends_segment {
+            if slot.label.ends_segment && !slot.is_changing {
                 slot.turn = Turn::Saved;
             }
         }
