@@ -325,3 +325,16 @@ fn an_encoder_that_returns_after_the_end_begins_another_broadcast_even_after_a_r
         }
     }
 }
+
+#[test]
+fn smooth_streaming_is_played_and_a_file_with_no_times_is_refused_with_its_remedy() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    for name in ["take.ismv", "take.h264"] {
+        let mut copy = ffmpeg(&format!("-i {} -c copy", footage.path.display()));
+        Process::spawn(copy.arg(rig.path(name))).succeeds();
+    }
+    rig.spawn(&format!("{ORIGIN} --input take.h264")).fails_with("add --ladder");
+    rig.spawn(&format!("{ORIGIN} --input take.ismv")).succeeds();
+    assert!(pictures_of_both_exports(&rig).iter().all(|it| *it == footage.pictures));
+}

@@ -37,6 +37,12 @@ pub enum IngestError {
          it again first with: ffmpeg -i FILE -c:a copy -g 50 NEW.mp4"
     )]
     ShownOtherwise(&'static str),
+    /// Only a decoder could tell in which order its pictures are shown.
+    #[error(
+        "the input does not say when each picture is shown, as in AVI or bare H.264; add --ladder, or \
+         encode it again first with: ffmpeg -i FILE -g 50 NEW.mp4"
+    )]
+    Untimed,
     /// The ffmpeg that is installed is too old to read it.
     #[error(
         "{codec} by Enhanced RTMP needs ffmpeg {release} or later; install that, or encode H.264 and AAC"

@@ -41,7 +41,7 @@ pub fn open_as_it_is(path: &Path) -> io::Result<Option<impl Source + use<>>> {
     let verdict = reader.push(&sample).and_then(|_| reader.finish());
     let is_usable = verdict != Err(InputError::UnknownFormat) || is_fragmented_mp4(&sample);
     let (input, timestamper) = (File::open(path)?, IngestTimestamper::since(clock::now()));
-    Ok((is_usable && !has_long_fragments(&input)).then_some(PipeReader { input, timestamper }))
+    Ok((is_usable && !has_unfit_fragments(&input)).then_some(PipeReader { input, timestamper }))
 }
 
 /// A file that ffmpeg reads for itself.
@@ -220,8 +220,9 @@ fn has_event_boxes(file: &File) -> bool {
     boxes_in(file).any(|(kind, _)| &kind == b"emsg")
 }
 
-/// Whether it is MP4 with fragments that would be too old by the time that they were whole.
-pub fn has_long_fragments(file: &File) -> bool {
+/// Whether it is MP4 with fragments that would be too old by the time that they were whole, or that
+/// do not say when they begin, as in Smooth Streaming.
+pub fn has_unfit_fragments(file: &File) -> bool {
     let read = |place: Range<u64>| {
         let mut bytes = vec![0; (place.end - place.start).min(SAMPLE_BYTES) as usize];
         file.read_exact_at(&mut bytes, place.start).ok().map(|()| bytes)
@@ -230,7 +231,9 @@ pub fn has_long_fragments(file: &File) -> bool {
         boxes_in(file).filter(move |(kind, _)| kind == wanted).filter_map(|(_, place)| read(place))
     };
     let longest = |moov: Vec<u8>| longest_fragment(&moov, all(b"moof").take(SAMPLE_FRAGMENTS));
-    all(b"moov").next().and_then(longest) > Some(LONGEST_FRAGMENT)
+    let is_untimed = |moof: Vec<u8>| !moof.windows(4).any(|it| it == b"tfdt");
+    all(b"moof").next().is_some_and(is_untimed)
+        || all(b"moov").next().and_then(longest) > Some(LONGEST_FRAGMENT)
 }
 
 /// The type and the place of each box, if it is MP4. It reads only their headers.

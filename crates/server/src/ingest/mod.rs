@@ -276,7 +276,7 @@ impl IngestBuilder {
             (false, _) => {
                 sender.read_live(sender.saved(PipeReader { input, timestamper }, ts, true), ts)
             }
-            (true, []) if !file::has_long_fragments(&input) => {
+            (true, []) if !file::has_unfit_fragments(&input) => {
                 sender.read(PipeReader { input, timestamper }, ts, Pacing::file(from))
             }
             (true, _) => {

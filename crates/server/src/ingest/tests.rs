@@ -121,7 +121,7 @@ fn a_file_in_long_fragments_is_sent_in_short_parts_whether_it_is_named_or_open()
         assert!(part.unwrap().duration < Duration::from_secs(1));
     }
     let short = film("-movflags frag_keyframe+empty_moov -frag_duration 2000000 -f mp4");
-    assert!(!file::has_long_fragments(short.as_file()));
+    assert!(!file::has_unfit_fragments(short.as_file()));
 }
 
 #[test]

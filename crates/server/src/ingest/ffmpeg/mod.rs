@@ -31,6 +31,8 @@ const WRITE_TS: &str =
     "-flush_packets 1 -omit_video_pes_length 0 -max_interleave_delta 500000 -f mpegts pipe:1";
 /// The codecs that MPEG-TS has a type for. ffmpeg writes any other as data that no player can find.
 const CARRIED: &str = "h264 hevc mpeg1video mpeg2video mpeg4 aac aac_latm ac3 eac3 mp2 mp3 opus";
+/// What its muxer says of a picture that has no time to be shown at.
+const NO_TIMESTAMPS: &str = "pts and dts value must be set";
 /// How long one that has no more to do may take to exit.
 const EXIT_TIMEOUT: TimeDelta = TimeDelta::secs(8);
 /// How long one may take to open a file, seek in it and put out its first bytes.
@@ -204,7 +206,12 @@ impl Ffmpeg {
                 Some(status) if status.success() => Ok(None),
                 Some(status) if status.code().is_some() => {
                     self.check_tracks()?;
-                    Err(IngestError::Ffmpeg(format!("says: {}", self.log.last_error())))
+                    match self.log.last_error() {
+                        said if self.is_copy && said.contains(NO_TIMESTAMPS) => {
+                            Err(IngestError::Untimed)
+                        }
+                        said => Err(IngestError::Ffmpeg(format!("says: {said}"))),
+                    }
                 }
                 Some(signal) => Err(IngestError::Ffmpeg(format!("died ({signal})"))),
                 None => Err(IngestError::Backlog),

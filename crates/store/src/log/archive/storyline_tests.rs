@@ -27,7 +27,7 @@ struct Run {
     clock_error_s: i64,
     has_own_encoder: bool,
     /// Each group comes all at once.
-    has_long_fragments: bool,
+    has_unfit_fragments: bool,
     /// A keyframe that had not all come when it was signed.
     unnamed: Option<i64>,
     /// How long after its last video it ends the broadcast, if it does.
@@ -69,7 +69,7 @@ impl Held {
         let gaps = &run.gaps[..2 - usize::from(rendition)];
         let mut id = GenerationId { epoch: run.epoch(rendition), seq: 0 };
         let time_of = |at: i64| {
-            run.uptime() + run.lag + STEP * (at - at % GROUP * i64::from(run.has_long_fragments))
+            run.uptime() + run.lag + STEP * (at - at % GROUP * i64::from(run.has_unfit_fragments))
         };
         let mut is_playable = true;
         for at in run.film.clone() {
@@ -207,7 +207,7 @@ fn however_a_quiet_match_is_ended_it_is_over_and_has_its_last_group() {
 
 #[test]
 fn a_run_that_stopped_within_a_long_fragment_gives_way_to_the_whole_of_it() {
-    let first = Run { film: 0..2 * GROUP + 7, has_long_fragments: true, ..Run::default() };
+    let first = Run { film: 0..2 * GROUP + 7, has_unfit_fragments: true, ..Run::default() };
     let (film, end) = (2 * GROUP..5 * GROUP, Some(STEP));
     let second = Run { nth: 1, is_standby: true, film, end, ..first.clone() };
     assert_eq!(Held::of(&[first, second]).played(0), Vec::from_iter(0..5 * GROUP));
