@@ -1,6 +1,6 @@
 """Once the timestamps have wrapped, an origin that has started since makes other chunks, so its takeover skips (P4500).
 
-MPEG-TS wraps after 4 s, and FLV passes 2^24 ms, 2^31 ms or 2^32 ms then. The standby restarts at 8 s and takes over at
+MPEG-TS wraps after 1 s, and FLV passes 2^24, 2^31 or 2^32 ms after 4 s. The standby restarts at 8 s and takes over at
 19 s, or a lone origin restarts then. An app must miss no picture around that. The controls begin at zero.
 """
 
@@ -10,7 +10,7 @@ from _site import FPS, begin, clip, sandbox, together
 SECONDS, KILLED = 30, 19
 box = begin()
 match = clip(box, "match.mkv", SECONDS)
-WRAP_S = 2**33 // 90_000 - 5
+WRAP_S = 2**33 // 90_000 - 2
 
 
 def near(edge):

@@ -267,6 +267,15 @@ fn an_encrypted_segment_that_was_still_being_uploaded_is_fetched_until_two_answe
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn a_packager_that_plays_the_same_film_again_unseen_is_recorded_twice() {
+    let packagers = vec![packager(0, film('m', 0..5)), packager(10, film('m', 0..10))];
+    let clips = Site { refuses_all: vec![10..22], ..Site::of(packagers) }.export(40).clips;
+    assert!(clips.ends_with(&film('m', 0..10)));
+    assert!(clips.len() == 15, "known issue: it is taken to have paused");
+}
+
+#[test]
 fn a_segment_that_is_its_parts_is_not_saved_again() {
     let site = Site { has_parts: true, ..Site::of(vec![packager(0, film('m', 0..10))]) };
     let bytes: usize = site.follow(20).0.iter().map(|it| it.1.len()).sum();
