@@ -12,7 +12,8 @@
 | **Start another `Server` on the same socket, as `serve` does for an idle stream** | Chosen. To the core, the log and the other origin it is a restart, which they already survive. |
 
 **The fix.** `Attendance` ends all inputs at once, under the locks that a new connection takes, and only if none is connected. The listeners are `Inlets`, which keep a caller waiting: TCP and SRT hold its bytes, and the UDP port keeps up to 4,096 datagrams.
-An origin with `--rewind` whose log ends with an end starts in the replay, and signs nothing. One that sees the other origin go live begins a run too, where it used to exit.
+An origin with `--rewind` whose log ends with an end starts in the replay, and signs nothing. One that sees the other origin go live begins a run too, where it used to exit, and so does one whose own encoder stays away while the other goes on.
+At first such an origin then waited for ever, having had no encoder to wait out. It now takes the end from the log that it follows.
 
 **What stays.** Without `--rewind` the origin exits at the end, as promised, so a later encoder finds the port closed. `watch` and HLS players stop at an end, so the guide now advises 1,800 s.
 

@@ -10,7 +10,7 @@
 | Know an entry by its address as written | Not built. It fails if the server writes the host or a session into each address. |
 | **Follow on by number, and check new names by their bytes** | Chosen. |
 
-**The fix.** A playlist that has our newest number under another name follows on. The saver takes that for a break at most once a minute, which costs one download. Unsaved segments get the newest address, and each break keeps its anchor until that has been tried.
+**The fix.** A playlist that has our newest number under another name follows on. The saver takes that for a break at most once a minute, which costs one download. So it does an old copy between new ones, which had a low-latency input saved twice if the hosts were not equally up to date. Unsaved segments get the newest address, and each break keeps its anchor until that has been tried.
 
 **The cost.** If two packagers take turns under the same numbers, only one's copy of each segment is saved between checks.
 

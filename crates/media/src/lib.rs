@@ -22,6 +22,7 @@ mod exporter;
 mod feed_clock;
 mod first_sound;
 mod flv;
+mod flv_clock;
 mod flv_tracks;
 mod frame;
 mod frame_names;

@@ -90,7 +90,7 @@ impl SoundGuide {
         shifts
     }
 
-    /// A time of MPEG-TS as the log would have it, if that has counted its wraps otherwise than in these `ticks`.
+    /// A time as the log would have it, if that has counted its wraps otherwise than in these `ticks`.
     pub fn recount(&self, ticks: i64) -> Option<i64> {
         let times = &self.logged.lock().times;
         let as_logged = |&logged: &i64| {

@@ -88,6 +88,19 @@ pub struct Start {
     pub entry: Entry,
     came: Instant,
     time: MediaTime,
+    /// When it was made, once the timestamps have jumped, since later ones then show nothing of that.
+    made: Option<Instant>,
+}
+
+impl Start {
+    /// It may have reached us late, as the `latest` picture since then shows.
+    fn made(&self, latest: Option<(MediaTime, Instant)>) -> Instant {
+        let by_timestamps = latest.and_then(|(time, came)| {
+            let since = TimeDelta::micros(time.ticks_after(self.time) * 100 / 9);
+            (since < KEPT * 10).then_some(came - since)
+        });
+        self.made.or(by_timestamps).map_or(self.came, |it| it.min(self.came))
+    }
 }
 
 impl Feed {
@@ -106,7 +119,8 @@ impl Feed {
         self.reads.push_back(Read { came, offset, bytes, entry });
         for piece in pieces {
             if piece.is_discontinuity {
-                self.latest = None;
+                let latest = self.latest.take();
+                self.starts.iter_mut().for_each(|it| it.made = Some(it.made(latest)));
             }
             let Some((&time, &last)) = piece.decode_times.first().zip(piece.decode_times.last())
             else {
@@ -120,7 +134,7 @@ impl Feed {
                 // The first takes the sound that leads it, too.
                 let is_first = self.starts.is_empty() && self.oldest() == 0;
                 let entry = self.reads[if is_first { 0 } else { nth }].entry.clone();
-                self.starts.push_back(Start { entry, came: piece.came, time });
+                self.starts.push_back(Start { entry, came: piece.came, time, made: None });
             }
             self.latest = Some((last, piece.came));
         }
@@ -180,12 +194,7 @@ impl Feed {
     pub fn resend(&self, now: Instant, start: &Start, sent: u64) -> Option<Resend> {
         let sent = sent.checked_sub(1).and_then(|it| self.read_with(it)).map(|it| it.came);
         self.began.filter(|&it| now - it >= SETTLING || sent.is_some())?;
-        // It may have reached us late, as the pictures since then show. A jump in their clock shows nothing.
-        let by_timestamps = self.latest.and_then(|(time, came)| {
-            let since = TimeDelta::micros(time.ticks_after(start.time) * 100 / 9);
-            (since < KEPT * 10).then_some(came - since)
-        });
-        let made = by_timestamps.map_or(start.came, |it| it.min(start.came));
+        let made = start.made(self.latest);
         let age = |then: Instant| Duration::from_micros((now - then).as_micros().max(0) as u64);
         Some(Resend { ticks: start.time.ticks(), age: age(made), sent_age: sent.map(age) })
     }
@@ -199,9 +208,14 @@ mod tests {
 
     /// Ten `pictures` a second, with a keyframe every two. Returns the offset of the first.
     fn send(feed: &mut Feed, pictures: impl Iterator<Item = u64>) -> u64 {
+        send_ahead(feed, pictures, 0)
+    }
+
+    /// The same, with timestamps that are so many seconds ahead.
+    fn send_ahead(feed: &mut Feed, pictures: impl Iterator<Item = u64>, lead_s: u64) -> u64 {
         let offset = feed.len;
         for nth in pictures {
-            let (is_keyframe, ticks) = (nth % 20 == 0, 9_000 * nth);
+            let (is_keyframe, ticks) = (nth % 20 == 0, 9_000 * nth + 90_000 * lead_s);
             let unit = [0, 0, 1, if is_keyframe { 0x65 } else { 0x41 }, 0x80];
             let picture = pes(VIDEO_PID, is_keyframe, Some((ticks, ticks)), &unit);
             let bytes = [tables(&[(H264, VIDEO_PID)]), clock_reading(ticks), picture].concat();
@@ -232,5 +246,16 @@ mod tests {
         let start = feed.start_for(offset_of(599)).unwrap().entry.offset;
         assert!(start <= offset_of(500) && feed.read_at(start).is_some());
         assert!(feed.oldest() > offset_of(490));
+    }
+
+    #[test]
+    fn a_jump_in_the_timestamps_does_not_make_what_came_before_it_older() {
+        let mut feed = Feed::default();
+        send(&mut feed, 0..100);
+        let confirmed = send(&mut feed, 100..110);
+        send_ahead(&mut feed, 110..130, 60);
+        let (now, start) =
+            (Instant::ZERO + TimeDelta::secs(13), feed.start_for(confirmed).unwrap());
+        assert_eq!(feed.resend(now, &start, confirmed).unwrap().age.as_secs(), 5);
     }
 }

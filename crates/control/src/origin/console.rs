@@ -133,14 +133,20 @@ impl Console {
             self.status.note(summary(&snapshot));
         }
         let has_replay = snapshot.pipeline.rewind.is_some() && !server.awaits_end();
-        let is_on_air = (sequel.is_over || (has_replay && called.is_none() && !stop.is_asked()))
-            && self.serve_replay(server, stop, sequel)?;
+        let is_on_air = match sequel.is_over || (has_replay && called.is_none() && !stop.is_asked())
+        {
+            true => self.serve_replay(server, stop, sequel)?,
+            // Its encoder may yet come back, and the replay is to be served here too.
+            false => sequel.inlets.is_some() && called.is_none() && server.awaits_end(),
+        };
         if stop.is_asked() || !(is_on_air || sequel.has_caller()) {
             return Ok(None);
         }
         self.readings.count(&server.replay_snapshot(), TimeDelta::ZERO);
-        let cause = if is_on_air { "The other origin is on air" } else { "An encoder has come" };
-        self.status.note(format!("{cause}, so another broadcast begins."));
+        self.status.note(match is_on_air {
+            true => "The other origin is on air, so this one stands by.",
+            false => "An encoder has come, so another broadcast begins.",
+        });
         Ok(sequel.inlets)
     }
 

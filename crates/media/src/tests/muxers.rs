@@ -315,6 +315,30 @@ fn a_pictures_time_in_flv_does_not_depend_on_when_reading_began() {
 }
 
 #[test]
+fn no_sound_is_lost_at_the_wrap_of_flv_and_a_later_reader_counts_that_as_the_log_does() {
+    let package = |first_ms: u32, from_ms: u32, sound_lead_ms: u32, log: &[Part]| {
+        let mut stream = ENCODER.flv()[0].clone();
+        for ms in (from_ms..6_000).step_by(40) {
+            let (at, is_keyframe) = (first_ms.wrapping_add(ms), ms % 1_000 == 0);
+            stream.extend(ENCODER.video_tag(at, is_keyframe, 1, |_| picture(0, 0, is_keyframe)));
+            stream.extend(tag(8, at.wrapping_add(sound_lead_ms), &[b"\xaf\x01", b"a sound"]));
+        }
+        let (mut reader, logged) = (InputReader::new(TsHandling::Package), LoggedSound::default());
+        log.iter().for_each(|it| logged.note(&it.bytes));
+        reader.follow_log(logged);
+        [reader.push(at_ms(0), &stream).unwrap(), reader.finish().unwrap()].concat()
+    };
+    let first_ms = 0_u32.wrapping_sub(2_500);
+    for lead_ms in [0, 300, 0_u32.wrapping_sub(300)] {
+        let parts = package(first_ms, 0, lead_ms, &[]);
+        let sounds = |it: &Part| it.bytes.windows(7).filter(|it| it == b"a sound").count();
+        assert_eq!(parts.iter().map(sounds).sum::<usize>(), 150, "{lead_ms}");
+        let later = package(first_ms, 4_000, lead_ms, &parts);
+        assert_eq!(later.last().unwrap().time, parts.last().unwrap().time);
+    }
+}
+
+#[test]
 fn a_reader_that_began_after_mpeg_ts_wrapped_counts_that_as_the_log_does() {
     let frames = |from: u64| {
         let mut stream = as_ts(&ENCODER.parts()).concat();

@@ -24,6 +24,7 @@ struct State {
     present: BTreeSet<usize>,
     encoders: Vec<Encoders>,
     is_over: bool,
+    is_ended_elsewhere: bool,
 }
 
 impl Attendance {
@@ -44,6 +45,11 @@ impl Attendance {
         self.0.lock().present.remove(&input);
     }
 
+    /// The other origin has ended the broadcast.
+    pub fn note_end_elsewhere(&self) {
+        self.0.lock().is_ended_elsewhere = true;
+    }
+
     /// Ends the inputs if all have left. Encoders that come after that wait for the next broadcast.
     pub fn try_to_end(&self) -> bool {
         let state = &mut *self.0.lock();
@@ -53,6 +59,15 @@ impl Attendance {
     }
 }
 
+/// How long an input waits for an encoder.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    For(Duration),
+    /// It has had none, so only the other origin can end this broadcast.
+    UntilTheEnd,
+    Endless,
+}
+
 /// The other end of a [`SessionQueue`](super::sessions::SessionQueue).
 pub(super) struct SessionReceiver {
     pub admitted: Receiver<Session>,
@@ -60,11 +75,16 @@ pub(super) struct SessionReceiver {
 }
 
 impl SessionReceiver {
-    /// The next encoder of this `input`. It waits for as long as `patience`, and then while any other input goes on.
-    pub fn next(&self, input: usize, patience: Duration, all: &Attendance) -> Option<Session> {
+    /// The next encoder of this `input`. It waits for as long as `patience` says, and then while any other input goes on.
+    pub fn next(&self, input: usize, patience: Patience, all: &Attendance) -> Option<Session> {
         let began = std::time::Instant::now();
         loop {
-            if began.elapsed() >= patience || self.is_away.load(Ordering::SeqCst) {
+            let has_waited = match patience {
+                Patience::For(time) => began.elapsed() >= time,
+                Patience::UntilTheEnd => all.0.lock().is_ended_elsewhere,
+                Patience::Endless => false,
+            };
+            if has_waited || self.is_away.load(Ordering::SeqCst) {
                 all.leave(input);
                 if all.try_to_end() {
                     return None;
@@ -91,5 +111,15 @@ mod tests {
         assert!(!attendance.try_to_end() && attendance.enter(0));
         (0..2).for_each(|input| attendance.leave(input));
         assert!(attendance.try_to_end() && !attendance.enter(0));
+    }
+
+    #[test]
+    fn an_input_that_never_had_an_encoder_ends_when_the_other_origin_has() {
+        let (attendance, (_sessions, admitted)) =
+            (Attendance::default(), std::sync::mpsc::channel());
+        attendance.enter(0);
+        attendance.note_end_elsewhere();
+        let receiver = SessionReceiver { admitted, is_away: Arc::default() };
+        assert!(receiver.next(0, Patience::UntilTheEnd, &attendance).is_none());
     }
 }

@@ -174,7 +174,6 @@ pub struct IngestBuilder {
     first_patience: Option<Duration>,
     /// The first, if there is any.
     subtitles_file: Option<Metadata>,
-    attendance: Attendance,
     inlets: Vec<Inlet>,
     is_closed: bool,
     reports: SyncSender<Report>,
@@ -373,7 +372,7 @@ impl IngestBuilder {
             Inlet::Keyed(encoders) => {
                 self.recall_last_run(encoders, sessions.rendition);
                 self.ingest.encoders.push(encoders.clone());
-                self.attendance.include(encoders.clone());
+                self.ingest.attendance.include(encoders.clone());
                 encoders.open(sessions)
             }
         };
@@ -441,7 +440,7 @@ impl IngestBuilder {
 
     fn sender(&mut self) -> IngestSender {
         self.ingest.damage.push(Damage::default());
-        self.attendance.enter(self.ingest.open);
+        self.ingest.attendance.enter(self.ingest.open);
         self.ingest.open += 1;
         self.ingest.undated.push(Undated::default());
         let dates = Dates::new(self.max_delay);
@@ -463,7 +462,7 @@ impl IngestBuilder {
             dates,
             hang_up: None,
             first_patience: self.first_patience,
-            attendance: self.attendance.clone(),
+            attendance: self.ingest.attendance.clone(),
             is_datagrams: false,
             failed_starts: 0,
             subtitles: self.ingest.subtitles.clone(),
@@ -509,6 +508,7 @@ pub struct Ingest {
     file_len: Option<u64>,
     subtitles: Subtitles,
     logged_sound: LoggedSound,
+    attendance: Attendance,
     has_new_source: bool,
     /// Input that lags by this much is not sent to viewers.
     too_old: Option<TimeDelta>,
@@ -548,6 +548,7 @@ impl Ingest {
             file_len: None,
             subtitles: Subtitles::default(),
             logged_sound: LoggedSound::default(),
+            attendance: Attendance::default(),
             has_new_source: false,
             too_old: None,
             relief: Relief::default(),
@@ -563,7 +564,6 @@ impl Ingest {
             first_patience: None,
             hang_up: None,
             subtitles_file: None,
-            attendance: Attendance::default(),
             inlets: Vec::new(),
             is_closed: false,
             reports,
@@ -575,6 +575,11 @@ impl Ingest {
     /// Takes the bytes of the log's next generation, so that the inputs are packaged as that was.
     pub fn note_logged(&self, generation: &[u8]) {
         self.logged_sound.note(generation);
+    }
+
+    /// The other origin has ended the broadcast, so there is no need to wait for a first encoder.
+    pub(crate) fn note_end_elsewhere(&self) {
+        self.attendance.note_end_elsewhere();
     }
 
     /// Whether any subtitles are timed by their arrival.

@@ -12,7 +12,7 @@ use swarmcast_media::{
 };
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
-use super::attendance::{Attendance, SessionReceiver};
+use super::attendance::{Attendance, Patience, SessionReceiver};
 use super::dating::{self, Dates, HangUp, PauseWatch, Remedies};
 use super::farewell::Farewell;
 use super::file::Recording;
@@ -131,7 +131,9 @@ impl IngestSender {
 
     /// An encoder's mistake is its own: the broadcast waits for the next one.
     pub fn read_sessions(&mut self, admitted: &SessionReceiver, end_after: Option<Duration>) {
-        let (mut patience, mut is_first) = (self.first_patience.unwrap_or(Duration::MAX), true);
+        let unlimited = end_after.map_or(Patience::Endless, |_| Patience::UntilTheEnd);
+        let (mut patience, mut is_first) =
+            (self.first_patience.map_or(unlimited, Patience::For), true);
         while let Some(Session { stream, route, joint, call_reserve, feed, is_backup, farewell }) =
             admitted.next(self.index, patience, &self.attendance)
         {
@@ -167,7 +169,7 @@ impl IngestSender {
                 }
             };
             self.operator.notify(notice);
-            patience = end_after.unwrap_or(patience);
+            patience = end_after.map_or(patience, Patience::For);
         }
     }
 

@@ -240,6 +240,9 @@ impl Pipeline {
                     self.followed.note(clock::now());
                     self.log_lag.note_logged(clock::now(), generation);
                     let manifest = generation.manifest();
+                    if manifest.last && self.objects.rewind().is_some() {
+                        ingest.note_end_elsewhere();
+                    }
                     if manifest.keyframe && manifest.id.epoch.rendition == 0 {
                         ingest.follow_subtitles(generation.bytes(), logs_zero + manifest.time);
                     }

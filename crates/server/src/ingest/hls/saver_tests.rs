@@ -62,6 +62,8 @@ struct Site {
     origin_down: Vec<Range<u64>>,
     /// Its playlist is redirected to each of these in turn. `N` stands for a new session.
     balances_among: &'static [&'static str],
+    /// Every other reload is of a copy that is this old.
+    cache_lag_ms: u64,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -91,7 +93,8 @@ impl Site {
 
     fn playlist(&self, ms: u64) -> Option<String> {
         let copy = self.stale.iter().find(|it| it.0.contains(&(ms / 1_000)));
-        let (packager, halves) = self.packager_at(copy.map_or(ms, |it| 1_000 * it.1));
+        let cached = ms.saturating_sub(self.cache_lag_ms * (ms / 250 % 2));
+        let (packager, halves) = self.packager_at(copy.map_or(cached, |it| 1_000 * it.1));
         let first = (halves / 2).saturating_sub(self.window.unwrap_or(usize::MAX));
         let number = |nth: usize| packager.first_number + nth as u64;
         let mut text =
@@ -273,6 +276,20 @@ fn a_packager_that_plays_the_same_film_again_unseen_is_recorded_twice() {
     let clips = Site { refuses_all: vec![10..22], ..Site::of(packagers) }.export(40).clips;
     assert!(clips.ends_with(&film('m', 0..10)));
     assert!(clips.len() == 15, "known issue: it is taken to have paused");
+}
+
+#[test]
+fn hosts_whose_copies_of_the_playlist_are_not_equally_new_do_not_have_it_saved_again() {
+    for (has_parts, cache_lag_ms) in [(false, 700), (false, 3_000), (true, 700), (true, 3_000)] {
+        let (balances_among, packagers) =
+            (&["//a.example/", "//b.example/"], vec![packager(0, film('m', 0..50))]);
+        let site = Site { balances_among, has_parts, cache_lag_ms, ..Site::of(packagers) };
+        let (saved, downloads) = site.follow(100);
+        let bytes: usize = saved.iter().map(|it| it.1.len()).sum();
+        let segments = bytes / bytes_of(('m', 0), 0).len();
+        assert!(segments <= 54, "{segments} saved, {downloads} downloads, for {site:?}");
+        assert_eq!(site.export(100), whole(film('m', 0..50)));
+    }
 }
 
 #[test]

@@ -24,8 +24,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// again in a longer pause.
 const PAUSE_TARGETS: f64 = 1.5;
 
-/// A playlist whose names keep changing is checked by its bytes this often, which costs one download.
-const RENAMING_CHECK_INTERVAL: TimeDelta = TimeDelta::secs(60);
+/// A playlist whose names keep changing, or of which old copies keep coming between new ones, is checked
+/// by its bytes this often. That costs one download.
+const CHECK_INTERVAL: TimeDelta = TimeDelta::secs(60);
 /// So many breaks in a row may await the download that shows them to be harmless.
 const MAX_ANCHORS: usize = 8;
 
@@ -40,8 +41,10 @@ pub struct Wants {
     looked: Instant,
     grew: Instant,
     is_broken: bool,
-    /// When new names last counted as a break.
-    renamed: Instant,
+    /// The last look found an old copy.
+    was_behind: bool,
+    /// When that, or new names, last counted as a break.
+    checked: Instant,
     slots: BTreeMap<u64, Slot>,
     /// Each recent segment's saved parts.
     parts: JoinedParts,
@@ -102,7 +105,8 @@ impl Wants {
             looked: now,
             grew: Instant::LONG_AGO,
             is_broken: true,
-            renamed: Instant::LONG_AGO,
+            was_behind: false,
+            checked: Instant::LONG_AGO,
             slots,
             parts,
             anchors,
@@ -118,12 +122,14 @@ impl Wants {
     pub fn list(&mut self, now: Instant, playlist: &Playlist, news: &News) {
         let (has_grown, idle_s) = (!news.entries.is_empty(), (now - self.grew).as_secs_f64());
         let target_s = playlist.target.as_secs_f64();
-        self.is_broken |= news.is_behind || news.has_jumped;
+        let was_behind = mem::replace(&mut self.was_behind, news.is_behind);
+        let is_lasting = now - self.looked > delta(playlist.target) / 2;
+        self.is_broken |= news.has_jumped || ((news.is_behind || was_behind) && is_lasting);
         if news.is_behind {
             return;
         }
-        if news.has_renamed && self.renamed < now - RENAMING_CHECK_INTERVAL {
-            (self.is_broken, self.renamed) = (true, now);
+        if (news.has_renamed || was_behind) && self.checked < now - CHECK_INTERVAL {
+            (self.is_broken, self.checked) = (true, now);
         }
         let has_paused = self.looked - self.grew > delta(playlist.target).scaled(PAUSE_TARGETS);
         let begins =
@@ -194,7 +200,10 @@ impl Wants {
     /// during a break, since its address may be another's by then.
     pub fn next(&mut self, now: Instant) -> Option<Want> {
         loop {
-            let open = self.slots.iter().filter(|(_, it)| !it.is_tried || !self.is_broken);
+            let open = self
+                .slots
+                .iter()
+                .filter(|(_, it)| !it.is_tried || !(self.is_broken || self.was_behind));
             let due = open.filter_map(|(&at, it)| match it.turn {
                 Turn::Due(due) if due <= now => Some((due, at)),
                 _ => None,
