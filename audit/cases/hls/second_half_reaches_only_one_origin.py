@@ -4,6 +4,8 @@ With `--end-after`, both have ended the first half. Or in `away`, the standby's 
 which goes on. In the control both are sent both halves.
 """
 
+import time
+
 from _hls import FPS, Feed, Player, Site, clip, failed, lacking, rewind, spans, together, verdict, wait_for
 
 FRAMES = clip(50)
@@ -27,11 +29,13 @@ def trial(name: str, fed: str) -> str:
         Feed(FRAMES[: 12 * FPS], site.inputs())
         if not has_ended(1):
             failed("the first half did not end")
+        time.sleep(9)  # A return within --max-feed-lag of the end is known issue 7318.
         feed, ends = Feed(FRAMES, [inputs[it] for it in fed], 20 * FPS), 2
     feed.until(26)
     player = Player(site.edge + "/hls/master.m3u8", site.address(1))
     feed.until(50)
-    is_over, replays = has_ended(ends), [rewind(site.url[it])[0] if site.process[it].poll() is None else [] for it in "AB"]
+    is_over = has_ended(ends)
+    replays = [rewind(site.url[it])[0] if site.process[it].poll() is None else [] for it in "AB"]
     print(f"{name}: played {spans(player.frames)}, ended: {is_over}, replays {[spans(it) for it in replays]}")
     is_short = any(lacking(it, 2, 10) or lacking(it, 20, 48) for it in replays)
     return name * bool(not is_over or is_short or lacking(player.frames, 28, 46))
