@@ -1,4 +1,4 @@
-"""An encoder that returns just as `--end-after` runs out, or while the end is told, loses none of its second half (P131).
+"""An encoder that returns just as `--end-after` runs out, or as the end is told, loses none of its second half (P131).
 
 Each trial has a break of another length, with `--end-after 3`, at a lone origin or a pair. Every origin's export must
 have each picture once, and an app that starts in the second half must play it. The control's break is too short to end.

@@ -1,6 +1,6 @@
 """A second half that only one of a pair is sent must be played, and both must then serve the whole replay (P266, P531).
 
-With `--end-after`, both have ended the first half. Or in `away`, the standby's encoder stops for good in the first half,
+With `--end-after`, both have ended the first half. In `away`, the standby's encoder stops for good in the first half,
 which goes on. In the control both are sent both halves.
 """
 
