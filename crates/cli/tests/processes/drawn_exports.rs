@@ -1,6 +1,6 @@
 //! Exports the folders of pairs whose histories are drawn from a seed: restarts, empty disks, holes in the feeds,
 //! resends and jumps in the timestamps. Every picture and frame of sound holds its number, and the records
-//! are written here, so no origin runs. `SEEDS=N` tries more.
+//! are written here, so no origin runs. `SEEDS=40..400` tries others.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -13,7 +13,12 @@ use crate::paired_folders::framed;
 use crate::recording::record;
 use crate::rig::*;
 
-const SEEDS: u64 = 40;
+const SEEDS: Range<u64> = 0..40;
+/// In these, an input that was set apart has the whole of a group in which the first file has a hole.
+const ONCE_WRONG: [u64; 2] = [105, 133];
+/// When the match began: in seconds since 1970, and to the minute.
+const BEGAN_S: u64 = 1_800_000_000;
+const BEGAN: &str = "2027-01-15T08:00";
 const PICTURES: u32 = 1_500;
 const GROUP: u32 = 50;
 /// A baseline picture of 128 by 96, and stereo at 48 kHz.
@@ -49,6 +54,10 @@ struct History {
     faults: [Vec<(Fault, Range<u32>)>; 2],
     /// Both had a whole group between any two faults.
     are_apart: bool,
+    /// How far ahead the standby's clock is.
+    skew_ms: i64,
+    /// A picture that a clip by date is to have.
+    moment: u32,
 }
 
 /// What one connection delivered, as framed records.
@@ -81,7 +90,8 @@ impl History {
                 at + random.random_range(5..250)
             };
         }
-        Self { link, jump, faults, are_apart }
+        let skew_ms = [7, 7, 7, 400, -5_000, 1_000_000][random.random_range(0..6)];
+        Self { link, jump, faults, are_apart, skew_ms, moment: random.random_range(0..PICTURES) }
     }
 
     fn sessions(&self, side: usize) -> Vec<Session> {
@@ -139,16 +149,19 @@ impl History {
             pictures.extend(
                 (is_keyframe || pictures.last() == Some(&number.wrapping_sub(1))).then_some(number),
             );
-            let micros =
-                1_800_000_000_000_000 + 40_000 * u64::from(number.max(since)) + 7_000 * side as u64;
-            let numbers = [id, nth as u64, offset, micros, 0].map(u64::to_le_bytes);
-            records.extend(framed(
-                &[&[u8::from(offset == 0), 0, 1], numbers.as_flattened(), &bytes].concat(),
-            ));
+            let came_ms = 40 * i64::from(number.max(since)) + self.skew_ms * side as i64;
+            records.extend(saved((id, nth as u64), offset, came_ms, &bytes));
             offset += std::mem::take(&mut bytes).len() as u64;
         }
         Session { records, pictures, is_on_lost_disk: false }
     }
+}
+
+/// A framed record of the session with this id and segment of the log, which came so long after the match began.
+pub fn saved((id, segment): (u64, u64), offset: u64, came_ms: i64, bytes: &[u8]) -> Vec<u8> {
+    let micros = (BEGAN_S * 1_000).wrapping_add_signed(came_ms) * 1_000;
+    let numbers = [id, segment, offset, micros, 0].map(u64::to_le_bytes);
+    framed(&[&[u8::from(offset == 0), 0, 1], numbers.as_flattened(), bytes].concat())
 }
 
 fn tag(kind: u8, ms: u32, body: &[&[u8]]) -> Vec<u8> {
@@ -203,6 +216,10 @@ fn shelve(rig: &Rig, place: &str, sessions: &[Vec<Session>; 2]) {
     }
 }
 
+fn decodable(sessions: &[Vec<Session>; 2]) -> BTreeSet<u32> {
+    sessions.iter().flatten().flat_map(|it| &it.pictures).copied().collect()
+}
+
 /// What is wrong with the export of these `folders`.
 fn judge(
     rig: &Rig,
@@ -241,20 +258,55 @@ fn judge(
 fn either_folder_and_both_export_each_picture_once_and_in_order_after_any_history() {
     let (rig, mut wrong) = (Rig::new(), Vec::new());
     record(&rig, &clip(1), "");
-    let seeds = std::env::var("SEEDS").map_or(SEEDS, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    let parse = |text: String| {
+        text.split_once("..").map(|(first, end)| first.parse().unwrap()..end.parse().unwrap())
+    };
+    for seed in std::env::var("SEEDS").ok().and_then(parse).unwrap_or(SEEDS).chain(ONCE_WRONG) {
         let history = History::draw(seed);
         let sessions = [0, 1].map(|side| history.sessions(side));
-        let owed =
-            BTreeSet::from_iter(sessions.iter().flatten().flat_map(|it| &it.pictures).copied());
+        let owed = decodable(&sessions);
         shelve(&rig, "pair", &sessions);
         let orders = ["pair/a", "pair/b", "pair/a pair/b", "pair/b pair/a"].into_iter();
         let mut trials = orders.zip(["mp4", "ts"].into_iter().cycle().skip(seed as usize % 2));
         let flaw = trials.find_map(|(folders, extension)| {
             judge(&rig, folders, extension, &owed, history.are_apart)
         });
+        let flaw = flaw.or_else(|| {
+            let moment =
+                Some(history.moment).filter(|it| owed.contains(it) && history.skew_ms == 7)?;
+            let clip = format!("pair/a --from {BEGAN}:{:05.2}Z --for 1s", f64::from(moment) / 25.0);
+            judge(&rig, &clip, "mp4", &BTreeSet::from([moment]), false)
+        });
+        match flaw {
+            Some(_) => fs::rename(rig.path("pair"), rig.path(format!("seed-{seed}"))).unwrap(),
+            None => fs::remove_dir_all(rig.path("pair")).unwrap(),
+        }
         wrong.extend(flaw.map(|it| format!("seed {seed}, {history:?}\n{it}")));
-        fs::remove_dir_all(rig.path("pair")).unwrap();
     }
-    assert!(wrong.is_empty(), "{} of {seeds} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+    assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn a_jump_as_long_as_the_clocks_differ_is_not_taken_for_a_second_showing() {
+    use Fault::*;
+    let rig = Rig::new();
+    record(&rig, &clip(1), "");
+    let origins = vec![
+        (Restart, 158..320),
+        (Restart, 456..513),
+        (EmptyDisk, 853..915),
+        (Restart, 1_032..1_169),
+    ];
+    let faults = [origins, vec![(EmptyDisk, 586..635), (EmptyDisk, 953..1_072)]];
+    let (link, jump, skew_ms) = (Link::Send, (644, 3_600_000), 3_600_000);
+    let history = History { link, jump, faults, are_apart: false, skew_ms, moment: 0 };
+    let sessions = [0, 1].map(|side| history.sessions(side));
+    shelve(&rig, "pair", &sessions);
+    let flaw = judge(&rig, "pair/b", "ts", &decodable(&sessions), false);
+    assert!(
+        flaw.as_ref().is_none_or(|it| it.contains("the picture repeats")),
+        "the check missed it: {flaw:?}"
+    );
+    assert!(flaw.is_none(), "known issue: {flaw:?}");
 }

@@ -3,8 +3,9 @@
 use std::fs;
 use std::process::Command;
 
-use swarmcast_media::PictureReader;
+use swarmcast_media::{HeaderKeeper, PictureReader};
 
+use crate::drawn_exports::saved;
 use crate::ingest::{go_live, listening};
 use crate::recording::record;
 use crate::rig::*;
@@ -405,5 +406,39 @@ fn sound_that_comes_after_a_clips_first_pictures_keeps_its_time() {
         let times = probed(&rig, &file, "a", "packet=pts_time");
         let is_even = times.windows(2).all(|it| (0.022..0.025).contains(&(it[1] - it[0])));
         assert!(is_even && times.len() > 20 && times[0] < 0.4, "{second}: {times:?}");
+    }
+}
+
+#[test]
+fn what_send_sent_again_is_exported_once_in_any_codec_and_after_any_jump() {
+    let flv = encoded(&format!("{H264} -f flv"));
+    let jumped = |by: u32| {
+        edited(&flv, |_, ms, body| vec![(ms + if ms < 1_500 { 60_000 } else { by }, body.into())])
+    };
+    let mp3 = encoded(&format!("{H264} -c:a libmp3lame -f flv"));
+    let h265 = encoded(&format!("{H265} -f mpegts"));
+    for (nth, feed) in [jumped(0), jumped(3_600_000), mp3, h265].into_iter().enumerate() {
+        let (rig, mut keeper) = (Rig::new(), HeaderKeeper::default());
+        record(&rig, &feed, "");
+        let whole = export(&rig, "ts", "");
+        // The origin died three quarters of the way through, and was sent all from a third of the way.
+        let third = feed.len() / 3 / 188 * 188;
+        keeper.push(&feed[..third]);
+        let mut reads = (third..).step_by(188).zip(feed[third..].chunks(188));
+        let entry = reads.find_map(|(at, bytes)| Some(at + keeper.push(bytes)?)).unwrap();
+        let again = [&keeper.headers()[..], &feed[entry..]].concat();
+        let records =
+            [saved((1, 0), 0, 0, &feed[..feed.len() * 3 / 4]), saved((2, 1), 0, 7_000, &again)];
+        fs::write(rig.path("data/input/000000000000.rec"), records.concat()).unwrap();
+        fs::write(rig.path("data/input.ends"), []).unwrap();
+        fs::remove_dir_all(rig.path("data/log")).unwrap();
+        fs::remove_file(rig.path("data/log.ends")).unwrap();
+        let found = export(&rig, "ts", "");
+        assert!(!found.has_failed && !found.notes.contains("not recorded"), "{nth}: {found:?}");
+        assert_eq!(
+            (found.files, found.video_packets, found.sounds),
+            (1, PICTURES, whole.sounds),
+            "{nth}"
+        );
     }
 }

@@ -19,7 +19,7 @@ use super::saved_terms::SavedTerms;
 use super::sequels::{lend, loose_ends};
 use super::slice::Take;
 use super::story::keep_storyline;
-use super::twins::without_copies;
+use super::twins::{MAX_LAG, without_copies};
 use super::unsaved_runs;
 
 /// So many groups on each side of what only the log has show where that goes.
@@ -209,6 +209,17 @@ fn join_again(files: &mut [Vec<Group>], groups: &[Group]) -> bool {
     // A folder is read once, so its own order must hold.
     let own = main.iter().filter(|it| it.folder == groups[0].folder).map(name);
     let is_in_order = own.eq(groups.iter().map(name).filter(|it| placed.contains(it)));
+    // A group that had a hole goes on with the pictures of a later one.
+    let is_in_main = |group: &Group| {
+        let near = main.iter().filter(|it| {
+            (group.start - MAX_LAG..group.end + group.longest_wait.1 + MAX_LAG).contains(&it.start)
+        });
+        let pictures = BTreeSet::from_iter(near.flat_map(|it| &it.pictures));
+        group.hole.is_some()
+            && !group.twins.is_empty()
+            && group.pictures.iter().all(|it| pictures.contains(it))
+    };
+    let displaced = subset(&displaced, |it| !is_in_main(it));
     let main = [main];
     if placed.is_disjoint(&apart) || !is_in_order || !without_copies(displaced, &main).is_empty() {
         return false;

@@ -16,6 +16,9 @@ const MOST_COPIES: usize = 16;
 /// `swarmcast send` sends nothing again that is older than 30 s.
 const LONGEST_RESEND: TimeDelta = TimeDelta::secs(35);
 
+/// One frame in so many is enough to compare two clocks by.
+const SKEW_STRIDE: usize = 8;
+
 /// A frame of a source: its name, and the places of its stretch and of itself in that.
 type Held = (u64, u32, u32);
 
@@ -44,6 +47,8 @@ pub struct Comparison<'a> {
     pub written: Vec<Written>,
     /// The places in `written`, by name.
     places: Vec<u32>,
+    /// How far the second's dates are ahead of the first's, by the frames that both have and that were written once.
+    skews: BTreeMap<[Maker; 2], TimeDelta>,
 }
 
 impl<'a> Comparison<'a> {
@@ -60,7 +65,29 @@ impl<'a> Comparison<'a> {
         }));
         let mut places = Vec::from_iter(0..written.len() as u32);
         places.sort_unstable_by_key(|&it| (written[it as usize].frame.name, it));
-        Self { kind, sources, held, written, places }
+        let mut comparison = Self { kind, sources, held, written, places, skews: BTreeMap::new() };
+        comparison.skews = comparison.measure_skews();
+        comparison
+    }
+
+    fn measure_skews(&self) -> BTreeMap<[Maker; 2], TimeDelta> {
+        let mut lags = BTreeMap::<_, Vec<_>>::new();
+        for Written { frame, .. } in self.written.iter().step_by(SKEW_STRIDE) {
+            let copies = Some(self.copies_of(frame.name)).filter(|it| it.len() <= MOST_COPIES);
+            let copies =
+                copies.filter(|_| self.places_of(frame.name).len() == 1).unwrap_or_default();
+            for (nth, later) in copies.iter().enumerate() {
+                for earlier in &copies[..nth] {
+                    let makers = [earlier, later].map(|it| self.stretch(it).source.maker);
+                    lags.entry(makers).or_default().push(self.lag(earlier, later));
+                }
+            }
+        }
+        let median = |(makers, mut lags): (_, Vec<TimeDelta>)| {
+            lags.sort_unstable();
+            (makers, lags[lags.len() / 2])
+        };
+        lags.into_iter().map(median).collect()
     }
 
     /// The runs of places whose frames their file has had already, though they were shown only once.
@@ -198,17 +225,17 @@ impl<'a> Comparison<'a> {
         self.stretch(copy).frames[self.kind][copy.2 as usize]
     }
 
-    /// How far apart the dates of two copies are.
-    fn apart(&self, one: &Held, other: &Held) -> TimeDelta {
+    /// How much later the `other` copy is dated.
+    fn lag(&self, one: &Held, other: &Held) -> TimeDelta {
         let [one, other] = [one, other].map(|it| self.stretch(it).date(self.frame(it).at()));
-        (one - other).max(other - one)
+        other - one
     }
 
     /// Within one feed, the same bytes with the encoder's same timestamp are the same frame.
     fn is_resend(&self, one: &Held, other: &Held) -> bool {
         self.stretch(one).source.is_kin(self.stretch(other).source)
             && self.frame(one).due == self.frame(other).due
-            && self.apart(one, other) <= LONGEST_RESEND
+            && size(self.lag(one, other)) <= LONGEST_RESEND
     }
 
     /// Whether no server had the frame with this `name` twice, and all had it at one time, or within this `span`.
@@ -225,9 +252,11 @@ impl<'a> Comparison<'a> {
                 // A takeover dates the log too late by any amount, so only its term tells.
                 [Maker::Input { .. }, Maker::Log { is_here, .. }] => is_here,
                 [one, other] => {
+                    let skew = self.skews.get(&[one, other]).copied().unwrap_or(TimeDelta::ZERO);
+                    let lag = self.lag(earlier, later);
                     one != other
                         && both.iter().all(|it| it.is_dated())
-                        && self.apart(earlier, later) <= span.max(SAME_MOMENT)
+                        && size(lag).min(size(lag - skew)) <= span.max(SAME_MOMENT)
                 }
             }
         };
@@ -294,4 +323,8 @@ fn runs(places: impl Iterator<Item = usize>) -> Vec<Range<usize>> {
         }
     }
     runs
+}
+
+fn size(span: TimeDelta) -> TimeDelta {
+    span.max(TimeDelta::ZERO - span)
 }
