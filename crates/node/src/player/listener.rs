@@ -11,7 +11,7 @@ use super::Access;
 use super::request::{Method, Request, refuse};
 
 pub const MAX_CONNECTIONS: usize = 32;
-pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// It stops listening when dropped.
 pub struct Listener {

@@ -340,15 +340,22 @@ fn a_request_that_meets_the_closing_of_a_kept_connection_is_made_again() {
 #[test]
 fn a_player_that_pauses_within_a_segment_gets_all_of_it() {
     const LARGE: u64 = 32 << 20;
-    let rig = before(|_, mut stream| {
+    let (proxy, _, url) = before(|_, mut stream| {
         read_request(&stream);
         _ = write!(stream, "HTTP/1.1 200 OK\r\nContent-Length: {LARGE}\r\n\r\n");
         _ = io::copy(&mut io::repeat(0).take(LARGE), &mut stream);
     });
-    let mut stream = ask_for_file(&rig);
-    // A write that has sent part of its bytes is given the limit afresh.
-    thread::sleep(super::super::listener::WRITE_TIMEOUT * 5 / 2);
-    assert!(io::copy(&mut stream, &mut io::sink()).unwrap() > LARGE);
+    let target = proxy.shared.links.target_of(clock::now(), Kind::File, &url, None);
+    let access = Access { admits: |_| true, origins: Vec::new() };
+    let request = Request::parse(format!("GET {target} HTTP/1.1\r\n\r\n").as_bytes(), &access);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut player = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (stream, _) = listener.accept().unwrap();
+    // This stands for the listener's own limit, which is seconds.
+    stream.set_write_timeout(Some(std::time::Duration::from_millis(10))).unwrap();
+    thread::spawn(move || proxy.shared.serve(stream, &request.unwrap().unwrap()));
+    thread::sleep(std::time::Duration::from_secs(1));
+    assert!(io::copy(&mut player, &mut io::sink()).unwrap() > LARGE);
 }
 
 #[test]

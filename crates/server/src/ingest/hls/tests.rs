@@ -465,6 +465,9 @@ fn a_segment_that_grows_after_it_was_fetched_is_never_sent_to_its_end() {
     let text = segments("a-N.ts", 0..1).replace(":4", ":10");
     rig.put("/live/a.m3u8", "200 OK", format!("#EXTM3U\n{text}"));
     rig.expect_notice("cut short");
+    // By then the pacer would have sent the rest.
+    let all_sent = clock::now() + TimeDelta::secs(5);
+    rig.until(|_| clock::now() > all_sent);
     rig.carry("a", 1);
     assert_eq!(whole_objects(&rig.stream).len(), 1);
 }
