@@ -10,7 +10,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Pictures are frozen {{ $value | humanizePercentage }} of the time."
-          description: The dashboard says why, under "Why people are not watching".
+          description: The dashboard says why, under "Why people are not watching live".
       - alert: StartsFailing
         expr: swarmcast_warning{code="failed_starts"} == 1
         for: 15s

@@ -76,6 +76,8 @@ test("a fan with a season ticket goes from match to match, and is told how each 
   await dashboard.locator("#state", { hasText: "Over" }).waitFor({ timeout: 90_000 });
   assert.match(await dashboard.locator("#headlines").innerText(), /Watching\s+0\s.*at once\s+\d/s);
   assert.equal(await dashboard.locator("#warnings li").count(), 0);
+  await dashboard.locator("#past").waitFor();
+  assert(await dashboard.locator("#frozen svg").isVisible());
 
   await page.goto(new URL("/cpu/", page.url()).href);
   await page.getByRole("link", { name: "See what is on" }).click();

@@ -1,5 +1,6 @@
 //! Takes a server's reading each second, for its HTTP monitor and its log.
 
+use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::Result;
@@ -14,6 +15,9 @@ use crate::status::{Meter, Status};
 const INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// A warning comes, and goes, only after this many readings in a row, so that it does not flicker.
 const STEADY_READINGS: u8 = 3;
+
+/// Old video is fetched in bursts, up to 10 s apart. So its rate is the mean of this many readings.
+const BURSTY_READINGS: usize = 20;
 
 /// For a tracker or a relay.
 #[derive(clap::Args, Default)]
@@ -38,12 +42,25 @@ pub struct Reporter {
     monitor: Option<Monitor>,
     alarms: Alarms,
     sent: Meter,
+    /// While it sends only old video.
+    bursts: Option<BurstyRate>,
     taken: Instant,
 }
 
 impl Reporter {
     pub fn new(monitor: Option<Monitor>) -> Self {
-        Self { monitor, alarms: Alarms::default(), sent: Meter::default(), taken: clock::now() }
+        Self {
+            monitor,
+            alarms: Alarms::default(),
+            sent: Meter::default(),
+            bursts: None,
+            taken: clock::now(),
+        }
+    }
+
+    /// Says whether the server now sends only old video.
+    pub fn set_bursty(&mut self, is_bursty: bool) {
+        self.bursts = is_bursty.then(|| self.bursts.take().unwrap_or_default());
     }
 
     pub fn is_due(&self) -> bool {
@@ -67,12 +84,10 @@ impl Reporter {
         }
         self.taken = now;
         let mut reading = Reading { drops: drops.clone(), ..read(elapsed) };
+        let egress = self.sent.read(sent, elapsed);
+        let egress = self.bursts.as_mut().map_or(egress, |it| it.add(egress));
         reading.figures.extend([
-            rate(
-                "egress_bytes_per_second",
-                "Sent to the swarm lately",
-                self.sent.read(sent, elapsed),
-            ),
+            rate("egress_bytes_per_second", "Sent to the swarm lately", egress),
             rate("cap_bytes_per_second", "The most that it may send", cap),
             Figure::new("sent_bytes_total", "Sent to the swarm, headers included", sent as f64),
         ]);
@@ -88,6 +103,21 @@ impl Reporter {
 /// A figure in the unit that Prometheus prefers.
 pub fn rate(name: &'static str, help: &'static str, rate: Rate) -> Figure {
     Figure::new(name, help, rate.as_bytes_per_sec() as f64)
+}
+
+/// The last few readings of a rate that is nothing in most seconds.
+#[derive(Default)]
+pub struct BurstyRate(VecDeque<Rate>);
+
+impl BurstyRate {
+    /// Returns their mean.
+    pub fn add(&mut self, latest: Rate) -> Rate {
+        if self.0.len() == BURSTY_READINGS {
+            self.0.pop_front();
+        }
+        self.0.push_back(latest);
+        self.0.iter().copied().sum::<Rate>().scaled((self.0.len() as f64).recip())
+    }
 }
 
 struct Alarm {
@@ -128,6 +158,14 @@ impl Alarms {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replays_rate_stays_near_its_mean_between_bursts() {
+        let mut rate = BurstyRate::default();
+        let seconds = (0..60).map(|it| rate.add(Rate::kbps(if it % 6 == 0 { 6_000 } else { 0 })));
+        let shown = Vec::from_iter(seconds.map(|it| it.as_kbps()).skip(BURSTY_READINGS));
+        assert!(shown.iter().all(|it| (800..=1_250).contains(it)), "{shown:?}");
+    }
 
     #[test]
     fn a_warning_comes_and_goes_only_once_it_has_been_steady() {

@@ -225,6 +225,7 @@ impl Console {
 
     fn report(&mut self, sample: &Sample, snapshot: &Snapshot) {
         self.reloader.note_input(snapshot.pipeline.read_bytes);
+        self.reporter.set_bursty(snapshot.is_replay);
         let egress = (snapshot.sent, self.reloader.cap());
         let reading = self.reporter.update(&mut self.status, egress, &snapshot.drops, |elapsed| {
             let mut reading = self.readings.take(snapshot, sample, elapsed);

@@ -48,7 +48,7 @@ pub fn of(
             "competition": settings.competition.as_ref().map(|it| audience(host.secret.competition_key(it))),
             "server": audience(host.secret.all_streams_key()),
         },
-        "viewers": count("viewers"),
+        "viewers": stream.filter(|_| reading.is_none()).map_or(count("viewers"), |it| it.old_viewers() as u64),
         "encoders": count("encoders"),
         "warnings": Vec::from_iter(warnings.chain(stream.and_then(Stream::fault)).map(String::from).chain(conflicts(id, host))),
         "summary": record.summary().to_json(host.args.server.dashboard.prices.price_per_gb),

@@ -109,7 +109,7 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) ->
     api.callees.get_or_init(|| Callees(agreement.iter().map(|it| it.clone() as _).collect()));
     let mut reloader = Reloader::start((settings, agreement), reread, nginx, kernel_limit);
     let host = Arc::new(host);
-    let mut summaries = overview::Summaries::load(&host);
+    let mut memory = overview::Memory::load(&host);
     let mut streams = Streams::new(host.clone());
     streams.apply(Change::TicketIssuers(reloader.sellers()))?;
     let (data, store) = (host.args.server.data.clone(), host.store.clone());
@@ -136,7 +136,7 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) ->
         trackers.update(&mut *streams);
         reloader.update(&mut *streams, &front.status);
         front.report(|| {
-            let mut reading = overview::reading(&streams, &mut summaries);
+            let mut reading = overview::reading(&streams, &mut memory);
             trackers.read(&mut reading);
             reloader.read(&mut reading);
             reading
@@ -313,6 +313,7 @@ impl Front {
             reading
         });
         if let Some(reading) = reading {
+            self.reporter.set_bursty(reading.figure("live_streams") == Some(0.0));
             self.public_status
                 .set(&reading, self.api.pair.as_ref().is_some_and(|it| it.is_heard()));
             self.public_status.set_warnings(&reading.warnings);

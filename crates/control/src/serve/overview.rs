@@ -11,26 +11,34 @@ use super::state::State;
 use super::streams::Streams;
 use crate::bill::summary::Summary;
 use crate::directory::Labels;
-use crate::reporter::rate;
+use crate::reporter::{BurstyRate, rate};
 
-/// Each match's last summary. Those that have been removed stay, since what they played and saved does.
-pub struct Summaries(BTreeMap<StreamId, Summary>);
+/// What is carried from one reading to the next.
+pub struct Memory {
+    /// Each match's last. Those that have been removed stay, since what they played and saved does.
+    summaries: BTreeMap<StreamId, Summary>,
+    /// What each that is not running has lately sent of its old video.
+    idle_rates: BTreeMap<StreamId, BurstyRate>,
+}
 
-impl Summaries {
-    /// With those that were removed before this run.
+impl Memory {
+    /// With the matches that were removed before this run.
     pub fn load(host: &Host) -> Self {
         let list = host.store.read();
         let removed = removed_bills::all_in(&host.args.server.data, &list)
             .inspect_err(|error| tracing::warn!("The totals leave out removed matches: {error:#}"));
-        Self(removed.into_iter().flatten().map(|(id, bill)| (id.clone(), bill.total())).collect())
+        let summaries = removed.into_iter().flatten().map(|(id, bill)| (id.clone(), bill.total()));
+        Self { summaries: summaries.collect(), idle_rates: BTreeMap::new() }
     }
 }
 
-pub fn reading(streams: &Streams, Summaries(summaries): &mut Summaries) -> Reading {
+pub fn reading(streams: &Streams, Memory { summaries, idle_rates }: &mut Memory) -> Reading {
+    idle_rates.retain(|id, _| streams.get(id).is_some_and(|it| it.reading().is_none()));
     let prices = streams.host.args.server.dashboard.prices;
     let labels = Labels::among(streams.listed().map(|(id, it)| it.record.label(id)));
     let rows = Vec::from_iter(streams.listed().map(|(id, stream)| {
         let (reading, (viewers, egress)) = (stream.reading(), stream.survey());
+        let egress = idle_rates.entry(id.clone()).or_default().add(egress);
         let figure =
             |name, idle: f64| reading.as_ref().and_then(|it| it.figure(name)).unwrap_or(idle);
         StreamReading {

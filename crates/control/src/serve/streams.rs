@@ -82,8 +82,12 @@ impl Stream {
     pub fn survey(&self) -> (usize, Rate) {
         let (now, sent) = (clock::now(), self.ledger.counted().sent_bytes);
         let (then, before) = self.surveyed.replace((now, sent));
+        (self.old_viewers(), Rate::of(sent.saturating_sub(before), now - then))
+    }
+
+    pub fn old_viewers(&self) -> usize {
         let old = self.rewind().map(Rewind::audience).unwrap_or_default();
-        (old.pages + old.hls_players, Rate::of(sent.saturating_sub(before), now - then))
+        old.pages + old.hls_players
     }
 
     pub fn has_replay(&self) -> bool {

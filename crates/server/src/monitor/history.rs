@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{Reading, StreamReading};
 use crate::clock;
@@ -13,6 +13,8 @@ use crate::clock;
 const KEPT_FOR_A_PAGE: usize = 3 * 3_600;
 /// Half an hour, for each of many streams.
 const KEPT_FOR_A_STREAM: usize = 1_800;
+/// A stream's are kept for this long after it last ran.
+const KEPT_WHEN_IDLE: TimeDelta = TimeDelta::secs(3 * 3_600);
 
 #[derive(Clone, serde::Serialize)]
 pub(super) struct Entry {
@@ -27,7 +29,7 @@ pub(super) struct Entry {
 pub(super) struct History {
     entries: Mutex<VecDeque<Arc<Entry>>>,
     limit: usize,
-    /// Those of its streams that are running, by name.
+    /// Those of its streams that are running or have lately run, by name.
     streams: Mutex<HashMap<String, Arc<Self>>>,
     /// Dates are counted on from these two, so that they rise even if the wall clock is set back.
     started: Instant,
@@ -63,9 +65,14 @@ impl History {
     fn add_streams(&self, readings: &[StreamReading]) {
         let mut streams = self.streams.lock();
         let mut before = std::mem::take(&mut *streams);
-        for (name, reading) in
-            readings.iter().filter_map(|it| Some((&it.name, it.reading.clone()?)))
-        {
+        for StreamReading { name, reading, .. } in readings {
+            let Some(reading) = reading.clone() else {
+                let is_recent = |it: &Arc<Self>| {
+                    it.latest().is_some_and(|it| clock::now() - it.taken < KEPT_WHEN_IDLE)
+                };
+                streams.extend(before.remove_entry(name).filter(|(_, it)| is_recent(it)));
+                continue;
+            };
             let new =
                 || Self { limit: self.limit.min(KEPT_FOR_A_STREAM), ..Self::new(false) }.into();
             let history = before.remove(name).unwrap_or_else(new);
@@ -87,5 +94,29 @@ impl History {
         let entries = self.entries.lock();
         let first = entries.partition_point(|entry| entry.time_ms <= time_ms);
         entries.range(first..).cloned().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_matchs_readings_outlast_its_end_and_go_when_it_is_removed() {
+        let history = History::new(true);
+        let kept = |listed: Option<Option<Reading>>| {
+            let row = listed.map(|reading| StreamReading {
+                name: "cup".into(),
+                title: String::new(),
+                state: "",
+                summary: Default::default(),
+                viewers: 0.0,
+                egress_bytes_per_second: 0.0,
+                reading,
+            });
+            history.add(Reading { streams: Some(Vec::from_iter(row)), ..Reading::default() });
+            history.of_stream("cup").map_or(0, |it| it.after(0).len())
+        };
+        assert_eq!([Some(Some(Reading::default())), Some(None), None].map(kept), [1, 1, 0]);
     }
 }

@@ -51,7 +51,6 @@ function drawPanel(panel, view) {
   const text = ({ read }) => (read(reading) === null ? "–" : panel.format(read(reading)));
   section.querySelector("strong").textContent = panel.headline?.(reading) ?? text(panel.lines[0]);
   section.querySelector(".headline span").textContent = panel.aside(reading);
-  section.querySelector(".headline").title = panel.aside(reading);
   const entry = (line) =>
     listItem(`${line.name} ${text(line)}`, `${line.colour} ${line.limit ? "limit" : ""}`);
   section.querySelector(".legend").replaceChildren(...panel.lines.map(entry));
@@ -117,7 +116,12 @@ function draw() {
   }
   document.title = `${warnings.length ? "⚠ " : ""}Swarmcast`;
   drawOverview(latest);
-  byId("panels").hidden = !latest || "streams" in latest;
+  // The plots of a match that has stopped stay, as the record of how it went.
+  const plotted = latest ?? (match && !locked ? readings.at(-1) : undefined);
+  byId("panels").hidden = byId("spans").hidden = !plotted || "streams" in plotted;
+  byId("past").hidden = !plotted || Boolean(latest);
+  if (plotted) byId("past").querySelector("time").textContent = new Date(plotted.time_ms).toLocaleTimeString();
+  byId("reasons").hidden = byId("groups").hidden = !latest;
   for (const id of ["panels", "headlines", "matches"]) byId(id).classList.toggle("stale", lost);
   drawTable("reasons", reasonColumns, latest && reasons(latest));
   drawTable("groups", groupColumns, latest?.screens?.groups);

@@ -39,7 +39,7 @@ const pair = (median, tail) => `${known(seconds, median)} / ${known(seconds, tai
 
 const GROUPS = {
   client: { browser: "In a browser", native: "Native" },
-  nat: { open: "No NAT", cone: "Cone NAT", symmetric: "Symmetric NAT", blocked: "No UDP" },
+  nat: { open: "Open, or not yet known", cone: "Cone NAT", symmetric: "Symmetric NAT", blocked: "No UDP" },
   path: {
     peers: "From peers",
     relay: "From a relay",
@@ -65,7 +65,7 @@ const REASONS = {
   no_data: "Frozen: no video arrives",
   player_stalled: "Video arrives, but is not shown",
   needs_tap: "The browser wants a tap",
-  paused: "Paused by the viewer",
+  paused: "Paused, or watching earlier video",
   undecodable: "The player cannot decode it",
   queued: "In the queue",
   no_path: "No path through their NAT",
@@ -193,7 +193,7 @@ export const panels = [
     title: "Offload",
     format: percent,
     least: 1,
-    aside: (it) => (it.offload_ratio === null ? "nothing is being played" : "of what is played"),
+    aside: (it) => (it.offload_ratio === null ? "no live video is being played" : "of what is played"),
     lines: [{ name: "Forwarded by the swarm", colour: "green", read: (it) => it.offload_ratio }],
   },
   {
