@@ -396,6 +396,8 @@ def bill(binary, seed):
     billed = report(f"--edge-log {WORK}/nginx/swarmcast.log")
     log = [it.split() for it in Path(WORK, "nginx/swarmcast.log").read_text().splitlines()]
     of_bytes, of_requests = billed["edge_bytes"] / sum(int(it[2]) for it in log), billed["edge_requests"] / len(log)
+    default = report()
+    by_default = default["edge_bytes"] / sum(int(it[2]) for it in log), default["edge_requests"] / len(log)
     calm = Counter(it[-1] for it in log if 25 <= float(it[0]) - r.began < 40)
     limited, left_out = sum(it[1] == "429" for it in log), sum(not it.runs for it in group(r, "office"))
     return r, [
@@ -403,6 +405,11 @@ def bill(binary, seed):
             "P192",
             of_bytes == of_requests == 1,
             f"the bill had {of_bytes:.1%} of nginx's bytes, and {of_requests:.1%} of its {len(log)} requests",
+        ),
+        (
+            "P192",
+            all(abs(it - 1) <= 0.03 for it in by_default),
+            "the default bill had {:.1%} of the bytes, and {:.1%} of the requests".format(*by_default),
         ),
         ("P192", totals == sorted(totals), f"around each restart it had {[round(it / 1e6) for it in totals]} MB"),
         # A span's two ends may each cut through a request.

@@ -42,11 +42,13 @@ pub fn run(args: &Args) -> Result<()> {
     let (more_logs, folders): (Vec<_>, Vec<_>) = args.folders.iter().cloned().partition(is_log);
     ensure!(!folders.is_empty(), "name the --data folder as well as the edge's logs");
     let found = folders.iter().map(|it| Bill::all_in(it)).collect::<Result<Vec<_>>>()?;
-    let has_any = found.iter().any(|it| !it.is_empty());
-    for (folder, own) in folders.iter().zip(&found) {
+    let listed = folders.iter().map(|it| serve::bills_in(it)).collect::<Result<Vec<_>>>()?;
+    let has_any = found.iter().any(|it| !it.is_empty())
+        || listed.iter().flatten().any(|(_, bill)| bill.total().is_used());
+    for ((folder, own), listed) in folders.iter().zip(&found).zip(&listed) {
         // One of a pair may have bills only in its list.
         ensure!(
-            !own.is_empty() || (has_any && !serve::bills_in(folder)?.is_empty()),
+            !own.is_empty() || (has_any && !listed.is_empty()),
             "{} has no {FILE}; name the --data folder of a server that has been on air",
             folder.display()
         );
@@ -57,7 +59,7 @@ pub fn run(args: &Args) -> Result<()> {
     let logged = args.logs.apply(more_logs, &mut matches, is_whole_server)?;
     let matches = Vec::from_iter(matches.into_iter().map(|it| it.summary));
     let last = bills.iter().map(|(_, it)| it).max_by_key(|it| it.summary.last_on_air);
-    let last = last.expect("each folder has a bill").prices;
+    let last = last.map(|it| it.prices).unwrap_or_default();
     let prices = Prices {
         price_per_gb: args.price_per_gb.unwrap_or(last.price_per_gb),
         price_per_million_requests: args
@@ -87,6 +89,11 @@ fn join(bills: &[(Vec<u8>, Bill)], folders: &[PathBuf]) -> Result<Vec<Match>> {
     let totals = |(key, (parts, undivided)): (Vec<u8>, (Parts, Vec<Summary>))| {
         let copies = bills.iter().filter(|it| it.0 == key).filter_map(|it| it.1.parts.as_ref());
         let earlier = earlier_parts(&parts, copies);
+        if let bytes @ 1.. = parts.bytes_in_doubt() {
+            tracing::warn!(
+                "This may count {bytes} bytes of a replay twice, if its server went back from release 0.6 to 0.5. The bill does not say."
+            );
+        }
         let unlisted = |it: Summary| {
             let listed = |all: &Parts| Some(all.get(all.find_old(&it, 0)?));
             listed(&parts).or(listed(&earlier)).map_or(it, |listed| it.beyond(listed))

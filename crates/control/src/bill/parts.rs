@@ -104,6 +104,20 @@ impl Parts {
         parts.filter(is_counted).fold(Summary::default(), |total, (_, &it)| total.plus(it))
     }
 
+    /// What was sent in replays of release 0.6, which have no dates, if a part of release 0.5 may include that.
+    pub fn bytes_in_doubt(&self) -> u64 {
+        let is_in_doubt = |&(&id, part): &(&PartId, &Summary)| {
+            let may_include = |(&old_id, old): (&PartId, &Summary)| {
+                side_of(old_id) == side_of(id) && old.latest(*part) == *old
+            };
+            !part.has_begun()
+                && part.first_ran.is_none()
+                && self.by_id.range(..FIRST_RANDOM_ID).any(may_include)
+        };
+        let parts = self.by_id.range(FIRST_RANDOM_ID..).filter(is_in_doubt);
+        parts.map(|(_, it)| it.sent_bytes + it.edge_bytes).sum()
+    }
+
     /// It names the writer's `own` part even while that is empty, and those of an `earlier` receipt.
     pub fn receipt(&self, own: PartId, earlier: &Receipt) -> Receipt {
         let ids =
@@ -233,5 +247,6 @@ mod tests {
         parts.add_old(on_air(30, 40, 6), 0);
         parts.set(parts.draw_id(0, 1), replayed);
         assert_eq!(parts.total().sent_bytes, 11);
+        assert_eq!(parts.bytes_in_doubt(), 5);
     }
 }
