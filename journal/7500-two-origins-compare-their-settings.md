@@ -23,6 +23,6 @@ An origin cannot know of a drop that was made while it was away, until it hears 
 
 An origin that stands by serves HLS if the other has `hls`, until it is restarted. Under `serve` that is not built, and there is only the warning. So it is for the other settings: a ladder or an edge cannot change in a running origin.
 
-**The tests** are in `origin/sellers.rs` and `origin/agreement.rs`, and `operator/standby_with_other_settings_passes_the_check.py`, which now requires that nothing is harmed.
+**The tests** are in `origin/sellers.rs` and `origin/agreement.rs`, `a_seller_that_one_origin_drops_is_refused_by_the_other_after_a_takeover_and_a_restart`, and `operator/standby_with_other_settings_passes_the_check.py`, which now requires that nothing is harmed.
 
 **The cost** is a few calls at each start and edit, and one a second while the other is down.

@@ -6,4 +6,4 @@
 
 **The fix.** If every origin that answers says that it is over, those tests are left out. `check` takes a lease on the start of the replay, fetches its first object from where the lease says, and checks the signature. With no replay it fails, and says only that the broadcast is over.
 
-**The tests** are `operator/check_fails_a_sound_replay.py` and `serve/check_invents_faults_for_a_removed_match.py`.
+**The tests** are `after_the_end_it_fetches_the_replay_and_blames_no_network`, `operator/check_fails_a_sound_replay.py` and `serve/check_invents_faults_for_a_removed_match.py`.

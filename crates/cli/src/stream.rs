@@ -76,7 +76,7 @@ enum Action {
     },
     /// Print a ticket for one stream, for a competition, or for relays
     Ticket(TicketArgs),
-    /// Have a server that waits for the other one go on without it. What only the other knew is lost
+    /// Have a server that waits for the other one go on without it. What only the other knew is unknown until it returns
     CarryOn,
 }
 

@@ -102,6 +102,22 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
 }
 
 #[test]
+fn after_the_end_it_fetches_the_replay_and_blames_no_network() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("50mbit"));
+        internet.set_names("11.1.0.2 live.test\n2001:db8:1::2 live.test");
+        issue(&rig, "live.test", 60);
+        let flags = format!("--cap 20Mbit --listen [::]:443 --rewind 1h {TLS}");
+        let mut origin = origin_on(&server, &rig, &flags);
+        let encoder = Encoder::start(&mut origin);
+        origin.wait_to_say("live:");
+        encoder.finish();
+        origin.wait_to_say("now plays the replay");
+        assert_only(problems(&internet.server("50mbit"), &rig, "data/link"), &[]);
+    });
+}
+
+#[test]
 fn it_says_that_an_rsa_certificate_is_costly() {
     Internet::run(0, |internet| {
         let (rig, server) = (Rig::new(), internet.server("50mbit"));

@@ -278,6 +278,56 @@ fn a_sellers_key_is_replaced_on_air_and_those_who_are_watching_go_on() {
 }
 
 #[test]
+fn a_seller_that_one_origin_drops_is_refused_by_the_other_after_a_takeover_and_a_restart() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let trust = |file: &str, secret: u8| {
+        let key = ed25519_dalek::SigningKey::from_bytes(&[secret; 32]).verifying_key();
+        fs::write(rig.path(file), key.to_public_key_pem(LineEnding::LF).unwrap()).unwrap();
+    };
+    ["first.pem", "second.pem"].into_iter().for_each(|it| trust(it, 2));
+    let ([a, b], paid) = ([own_address(), own_address()], "--cap 12Mbit --require-tickets");
+    let first = rig.origin(&format!("--listen {a} --standby {b} {paid} --ticket-issuer first.pem"));
+    let start_standby = || {
+        let pairing = format!("--data other --key data/key --listen {b} --standby-for {a}");
+        let flags = format!("origin {pairing} {paid} --ticket-issuer second.pem");
+        Process::spawn(rig.command(&flags).stdin(Stdio::piped()))
+    };
+    let standby = start_standby();
+    standby.wait_to_say("Watch with");
+    trust("first.pem", 3);
+    standby.wait_to_say("Warning (settings_differ)");
+    let new = hex::encode(SigningKey::from_bytes(&[3; 32]).stream().0);
+    wait_until("the standby has saved the change", || {
+        fs::read_to_string(rig.path("other/sellers.json")).is_ok_and(|it| it.contains(&new))
+    });
+    drop((first, standby));
+
+    let mut survivor = start_standby();
+    let _encoder = Encoder::start(&mut survivor);
+    survivor.wait_to_say("live:");
+    let customer_of = |secret: u8| {
+        let link: StreamUrl = rig.link().parse().unwrap();
+        let claims = Claims { expires_s: u32::MAX.into(), subject: None, relay: false };
+        let ticket =
+            Ticket::mint(&claims, &link.stream, &SigningKey::from_bytes(&[secret; 32])).ok();
+        Viewer::recording(&StreamUrl { ticket, ..link }.to_string(), "")
+    };
+    watch_on(&[customer_of(3)], 5);
+    customer_of(2).process.fails_with("not good for this broadcast");
+}
+
+#[test]
+fn a_new_input_key_is_said_to_need_a_restart_and_holds_up_no_other_change() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    configure(&rig, "when-full = 'queue'");
+    let (origin, _) = listening(&rig, "--config origin.toml --input rtmp://127.0.0.1:0");
+    fs::write(rig.path("data/input-key"), "another-key-for-encoders").unwrap();
+    origin.wait_to_say("Warning (input_key_changed)");
+    configure(&rig, "when-full = 'soften'");
+    origin.wait_to_say("When the broadcast is full");
+}
+
+#[test]
 fn both_origins_are_replaced_in_turn_and_no_viewer_waits_3_s() {
     Internet::run(0, |internet| {
         let (rig, hosts) = (Rig::new(), [(); 3].map(|()| internet.server("100mbit")));

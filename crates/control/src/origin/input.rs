@@ -171,6 +171,13 @@ impl Args {
         self.end_after.map(|seconds| Duration::from_secs(seconds.into()))
     }
 
+    /// What the key's file in `data` now holds, if that is where encoders' key comes from.
+    pub fn stored_key(&self, data: &Path) -> Option<String> {
+        let is_stored = self.input_key.is_none() && env::var_os(KEY_VARIABLE).is_none();
+        let has_encoder = self.input.iter().any(|it| matches!(it, Source::Encoder(..)));
+        (is_stored && has_encoder).then(|| crate::text_file::read(data.join(KEY_FILE)).ok())?
+    }
+
     /// Its `--ladder`, to compare with the other origin's.
     pub fn describe_ladder(&self) -> String {
         format!("{:?}", self.ladder)

@@ -95,7 +95,9 @@ impl Args {
     pub fn settings(&self, arguments: Vec<OsString>) -> Result<Settings> {
         let TicketPolicy { required, issuers, .. } = self.tickets.load()?;
         let (bitrates, issuers) = (&self.input.bitrate, required.then_some(issuers));
-        let settings = Settings::new((self, &self.input.encoders), bitrates, issuers, arguments);
+        let mut settings =
+            Settings::new((self, &self.input.encoders), bitrates, issuers, arguments);
+        settings.input_key = self.input.stored_key(&self.data);
         Ok(settings.sharing("ladder", self.input.describe_ladder()))
     }
 }
@@ -109,7 +111,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     if args.rewind.is_some() && args.input.follows_hls() {
         bail!("players of an HLS input rewind by its own playlist, so leave out --rewind");
     }
-    let (mut tickets, settings) = (args.tickets.load()?, args.settings(arguments)?);
+    let (mut tickets, mut settings) = (args.tickets.load()?, args.settings(arguments)?);
     if args.data.join(crate::api::ADDRESS_FILE).exists() {
         bail!("{} belongs to `swarmcast serve`; choose another --data", args.data.display());
     }
@@ -161,6 +163,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>, reread: reload::Reread) -> Res
     let tap = log.save_input();
     let input::Started { ingest, inlets, mut listeners } =
         input::start(&args.input, (context, is_over), stdin, tap, &mut socket, &status)?;
+    // It may only just have been made.
+    settings.input_key = args.input.stored_key(&args.data);
     listeners.insert(0, socket.beneath().local_addr()?);
     let kernel_limit = kernel_limit::KernelLimit::start(listeners, args.cap, Some(cap_file));
 

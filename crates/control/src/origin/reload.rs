@@ -47,6 +47,8 @@ pub struct Settings {
     rtp: Rtp,
     /// What the other origin of a pair must have too.
     shared: Shared,
+    /// What is in the file of the encoders' key, which counts only at a start.
+    pub input_key: Option<String>,
     /// The arguments that count only at a start.
     others: Vec<OsString>,
 }
@@ -80,6 +82,7 @@ impl Settings {
                 options: options.map(|(name, value)| (name.into(), value)).into(),
                 issuers,
             },
+            input_key: None,
             cap: args.cap,
             when_full: args.when_full,
             bitrates: bitrates.into(),
@@ -178,6 +181,8 @@ pub struct Reloader {
     input: InputRate,
     /// Why what is in the files is not what is in force.
     warning: Option<Warning>,
+    /// The file of the encoders' key has another than the one in use.
+    has_new_input_key: bool,
 }
 
 impl Reloader {
@@ -202,7 +207,17 @@ impl Reloader {
             }
         });
         let (input, sellers) = (InputRate::default(), sellers_in_force(&current, &agreement));
-        Self { current, agreement, sellers, changes, nginx, kernel_limit, input, warning: None }
+        Self {
+            current,
+            agreement,
+            sellers,
+            changes,
+            nginx,
+            kernel_limit,
+            input,
+            warning: None,
+            has_new_input_key: false,
+        }
     }
 
     /// The sellers to accept. Give them to the server before it runs.
@@ -251,6 +266,13 @@ impl Reloader {
             tracing::warn!("The other origin's sellers could not be taken on: {error}");
         }
         let Ok(change) = self.changes.try_recv() else { return };
+        // A new key holds up no other change, since it may come with the dropping of a seller.
+        let change = change.map(|new| {
+            let (in_use, stored) = (self.current.input_key.clone(), new.input_key.as_ref());
+            self.has_new_input_key =
+                in_use.as_ref().zip(stored).is_some_and(|(old, new)| old != new);
+            Settings { input_key: in_use, ..new }
+        });
         let applied =
             change.map_err(|it| anyhow!(it)).and_then(|it| self.apply(it, server, status));
         self.warning = applied.err().map(|error| Warning {
@@ -301,6 +323,10 @@ impl Reloader {
         reading.figures.push(Figure::new("softens_when_full", help, f64::from(softens)));
         reading.warnings.extend(self.warning.clone());
         reading.warnings.extend(self.kernel_limit.warning());
+        reading.warnings.extend(self.has_new_input_key.then(|| Warning {
+            code: "input_key_changed",
+            text: "The file input-key has changed, but encoders still need the old key. Restart this origin to use the new one.".into(),
+        }));
         let is_paid = self.sellers.is_some();
         reading.warnings.extend(self.agreement.as_ref().and_then(|it| it.warning(is_paid)));
     }
