@@ -38,7 +38,7 @@ pub use self::object::{ObjectName, max_object_len, span_for};
 pub use self::permit::{Permit, PermitKey};
 pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
-pub use self::request_limit::requests_per_second;
+pub use self::request_limit::{most_budget_for, requests_per_second};
 pub(crate) use self::server::EdgeServer;
 pub(crate) use self::server::for_players::LiveRendition;
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};

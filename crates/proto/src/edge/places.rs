@@ -13,6 +13,9 @@ const SERIAL_BITS: u32 = 26;
 /// A seniority modulo this is the number of the tracker that gave it, so no two give the same.
 pub(crate) const GRANTORS: u8 = 128;
 
+/// Holders that wait for a stream ask more often than this.
+const SHOWING_PAUSE: TimeDelta = TimeDelta::secs(10);
+
 /// What the date of another run's place says of it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Age {
@@ -35,6 +38,8 @@ pub(super) struct Places {
     pub wall_clock: (u64, Instant),
     /// The latest date on any place of another run that has been shown.
     latest_shown: u64,
+    /// When such places began to be shown without a pause, and when the last was.
+    shown: (Instant, Instant),
     /// There is reason to think that another run came just before this one.
     pub follows_a_run: bool,
 }
@@ -49,6 +54,7 @@ impl Places {
             last_seniority: 0,
             wall_clock,
             latest_shown: 0,
+            shown: (Instant::LONG_AGO, Instant::LONG_AGO),
             follows_a_run: false,
         }
     }
@@ -71,6 +77,13 @@ impl Places {
             end if end >= self.latest_shown => Age::Doubtful,
             _ => Age::Lapsed,
         }
+    }
+
+    /// A place of another run is shown `now`. Returns for how long their holders have been calling.
+    pub fn note_shown(&mut self, now: Instant) -> TimeDelta {
+        let (since, last) = self.shown;
+        self.shown = (if now < last + SHOWING_PAUSE { since } else { now }, now);
+        now - self.shown.0
     }
 
     /// `epoch` is being broadcast `now`.

@@ -2,7 +2,9 @@
 //!
 //! The objects of a slow stream are small, so its viewers would use up the requests long before the budget.
 
-use super::Span;
+use super::commitments::WINDOW;
+use super::{Span, max_object_len};
+use crate::params::EdgeParams;
 use crate::stream::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
 use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
 use crate::{Rate, TimeDelta};
@@ -14,6 +16,16 @@ const KEYFRAME_INTERVAL: TimeDelta = TimeDelta::secs(1);
 const BUDGET_SHARE: f64 = 0.75;
 /// This share of a stream's own rate is added, so that a lower rendition is always the cheaper.
 const TIE_BREAK: f64 = 0.001;
+
+/// Our nginx states at least this share of the requests that its budget pays for. The rest is its burst.
+const LEAST_STATED_SHARE: f64 = 0.83;
+
+/// No edge that states so many `requests` a minute has been set up for a higher budget than this.
+pub fn most_budget_for(requests: u32) -> Rate {
+    let cost = max_object_len(Span::Of4) as f64 * EdgeParams::DEFAULT.overhead;
+    let in_window = (f64::from(requests) + 1.0) * WINDOW.as_secs_f64() / 60.0;
+    Rate::of((in_window / LEAST_STATED_SHARE * cost) as u64, WINDOW)
+}
 
 /// At most how many objects of this `span` a stream of this `rate` makes in a second.
 pub fn requests_per_second(rate: Rate, span: Span) -> f64 {

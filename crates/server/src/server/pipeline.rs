@@ -1,5 +1,6 @@
 //! One stream's way through a server: from its input to the origin, to the log, and to the gateway.
 
+use std::cell::Cell;
 use swarmcast_media::{Damage, FeedClock, InputWarning, Part, picture_height, ts};
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::wire::manifest_fields::REWIND_FROM_S;
@@ -31,6 +32,8 @@ pub struct Pipeline {
     recorder: Recorder,
     disk: DiskWatch,
     objects: Objects,
+    /// [`Objects::statements`], when the origin was last told of the edge's limit.
+    edge_statements: Cell<u64>,
     hls: Option<HlsPackager>,
     damage: Damage,
     heights: Heights,
@@ -65,6 +68,7 @@ impl Pipeline {
             recorder,
             disk,
             objects,
+            edge_statements: Cell::new(0),
             hls: None,
             damage: Damage::default(),
             heights: Heights::default(),
@@ -262,7 +266,11 @@ impl Pipeline {
     pub(super) fn serve_objects(&self, origin: &mut Origin) {
         self.objects.follow(origin.objects());
         self.objects.status.set_trackers(origin.tracker_list(), origin.is_partner_broadcasting());
-        origin.set_edge_request_limit(self.objects.request_limit());
+        // An origin forgets the limit while it stands by, and must not be reminded of an old one.
+        let statements = self.objects.statements();
+        if self.edge_statements.replace(statements) != statements {
+            origin.set_edge_request_limit(self.objects.request_limit());
+        }
         origin.set_second_edge(self.objects.has_second_edge);
         origin.set_widest_span(self.objects.widest_span());
         self.hls.iter().for_each(|hls| hls.admit_players(origin));

@@ -855,3 +855,80 @@ fn one_liar_cannot_have_the_origin_count_on_an_edge_that_fails_everyone_else() {
     }
     assert!(rig.server.room(rig.now) == Rate::ZERO, "known issue: its word is taken");
 }
+
+/// A full edge whose places are priced by nginx's limit. Returns who has them.
+fn full_by_requests() -> (Rig, Vec<u16>) {
+    let mut rig = Rig::empty(Some(LIMITED_BUDGET), Rate::ZERO);
+    (rig.rates, rig.server.request_limit) = (vec![Rate::kbps(1_000)], Some(1_160));
+    let inside = rig.run(10, [QUEUE]);
+    assert_eq!(inside.len(), 9);
+    (rig, inside)
+}
+
+#[test]
+fn a_raised_budget_lets_nobody_in_until_the_edge_has_its_new_limit_and_puts_nobody_out() {
+    let (mut rig, inside) = full_by_requests();
+    rig.server.budget = Some(LIMITED_BUDGET.scaled(2.0));
+    for _ in 0..30 {
+        assert_eq!(rig.run(1, [200..230, QUEUE]), inside);
+    }
+    rig.server.request_limit = Some(2 * 1_160);
+    let granted = rig.run(30, [200..230, QUEUE]);
+    assert!(granted.starts_with(&inside) && granted.len() >= 18, "{granted:?}");
+}
+
+#[test]
+fn a_limit_that_a_new_origin_has_yet_to_hear_takes_no_place_when_it_is_told_again() {
+    let (mut rig, inside) = full_by_requests();
+    rig.server.request_limit = None;
+    rig.run(1, []);
+    let mut admission = Admission { pool: LIMITED_BUDGET.scaled(0.5), ..Admission::alone() };
+    admission.elsewhere.unseen = rig.server.places_on_edge();
+    rig.server.set_admission(rig.now, admission);
+    rig.server.request_limit = Some(1_160);
+    assert_eq!(rig.run(3, [QUEUE]), inside);
+}
+
+#[test]
+fn a_tracker_keeps_its_places_through_an_outage_in_which_it_could_answer_nobody() {
+    let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+    rig.server.set_place_keys((&key()).into(), 1);
+    assert!(rig.run(30, [INSIDE, QUEUE]).into_iter().eq(INSIDE));
+    let rates = std::mem::take(&mut rig.rates);
+    rig.server.on_cut_off();
+    rig.run(90, []);
+    (rig.rates, rig.epoch, rig.seq) = (rates, NEXT_EPOCH, 0);
+    rig.objects = ObjectMaker::new(&key(), MAX_DELAY);
+    rig.server.set_admission(rig.now, Admission::alone());
+    assert!(rig.run(1, [QUEUE]).is_empty());
+    assert!(rig.run(1, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
+    // Once it answers again, an absence counts as ever.
+    assert_eq!(rig.run(60, [QUEUE]).len(), INSIDE.len());
+}
+
+#[test]
+fn a_holder_that_comes_back_to_its_running_lease_has_the_other_trackers_ended() {
+    let [mut first, mut spare] = [1, 2].map(|grantor| {
+        let mut rig = Rig::empty(Some(BUDGET), Rate::ZERO);
+        rig.server.set_place_keys((&key()).into(), grantor);
+        rig.server.set_admission(rig.now, Admission { is_shared: true, ..Admission::alone() });
+        rig
+    });
+    assert!(first.ask(0, 0));
+    spare.places = first.places.clone();
+    assert!(spare.ask(0, 0));
+    first.places = spare.places.clone();
+    assert!(first.ask(0, 0));
+    assert!(first.server.claimed_places.remove(&first.places[&0].seniority));
+    assert!(first.ask(0, 0) && first.server.claimed_places.is_empty());
+}
+
+#[test]
+fn those_who_have_waited_through_a_break_with_a_restart_in_it_have_its_first_video() {
+    let mut rig = Rig::full(Some(BUDGET));
+    let rates = std::mem::take(&mut rig.rates);
+    rig.restart();
+    rig.run(90, [INSIDE]);
+    rig.rates = rates;
+    assert!(rig.run(1, [QUEUE, INSIDE]).into_iter().eq(INSIDE));
+}

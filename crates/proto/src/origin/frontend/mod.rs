@@ -126,8 +126,10 @@ impl Frontend {
         (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
         self.edge.set_softens(settings.softens);
         (self.hls_terms, self.edge.permit_key) = (settings.hls, settings.permit_key);
+        // An origin that has just begun to broadcast has yet to hear the edge's limit.
+        let known = self.edge.request_limit.filter(|_| self.edge.budget == settings.edge_budget);
         self.set_edge_budget(settings.edge_budget);
-        self.set_edge_request_limit(settings.edge_request_limit);
+        self.set_edge_request_limit(settings.edge_request_limit.or(known));
     }
 
     pub fn set_ticket_checker(&mut self, checker: Option<TicketChecker>) {
@@ -200,7 +202,7 @@ impl Frontend {
 
     /// That of all streams together.
     pub fn whole_edge_budget(&self) -> Rate {
-        self.edge.budget.unwrap_or_default()
+        self.edge.usable_budget().unwrap_or_default()
     }
 
     /// This stream's part of that.
@@ -417,11 +419,13 @@ impl Frontend {
 
     /// The stream has taken over from the other origin.
     pub fn on_takeover(&mut self, now: Instant) {
+        self.edge.excuse_outage(now);
         self.tracker.on_new_run(now);
     }
 
     /// A separate tracker hears no origin just `now`.
     pub fn on_origin_away(&mut self, now: Instant) {
+        self.edge.on_cut_off();
         self.tracker.on_origin_away(now);
     }
 
@@ -431,6 +435,9 @@ impl Frontend {
         self.tracker.has_every_rendition = status.has_every_rendition;
         if !status.is_active {
             self.edge.on_passive();
+        }
+        if status.is_partner_broadcasting && !status.is_active {
+            self.edge.forget_request_limit();
         }
         if status.is_partner_broadcasting {
             self.edge.expect_places();

@@ -15,6 +15,8 @@ const LAST_RETRY: TimeDelta = TimeDelta::millis(300);
 const MOST_RETRIES: u32 = 30;
 /// A holder whose fetches bring nothing calls its tracker within this long, however large the crowd.
 const LONGEST_SILENCE: TimeDelta = TimeDelta::secs(24);
+/// A refusal says nothing of the present once later requests have had no answer for this long.
+const REFUSAL_LIFE: TimeDelta = TimeDelta::secs(4);
 
 pub(in crate::viewer) struct Lease {
     pub holder: u32,
@@ -304,6 +306,14 @@ impl Lease {
         }
     }
 
+    /// A viewer whom nobody answers is not in a queue, and one with a place never was.
+    pub fn forget_stale_refusal(&mut self, now: Instant) {
+        if self.is_refused && now - self.vain_since.min(now) >= REFUSAL_LIFE {
+            self.is_refused = false;
+            self.refusals = if self.place.is_some() { 0 } else { self.refusals };
+        }
+    }
+
     /// How long the origin has taken over the latest request, so far.
     pub fn answer_time(&self, now: Instant) -> TimeDelta {
         self.unanswered.map_or(self.round_trip, |(_, asked, _)| now - asked)
@@ -457,6 +467,18 @@ mod tests {
         });
         let expected = [23_500, 23_800, 24_100, 24_400, 24_700, 25_000, 26_000, 28_000];
         assert_eq!(Vec::from_iter(asked), [&expected[..], &[32_000, 36_000]].concat());
+    }
+
+    #[test]
+    fn a_refusal_stands_until_later_requests_go_unanswered() {
+        let mut lease = Lease { is_refused: true, ..lease(0, 1) };
+        lease.forget_stale_refusal(at(30_000));
+        lease.request(at(30_000), (Purpose::NoPath, true), Server::Edge, false).unwrap();
+        let refused = [31_000, 35_000].map(|ms| {
+            lease.forget_stale_refusal(at(ms));
+            lease.is_refused
+        });
+        assert_eq!(refused, [true, false]);
     }
 
     #[test]
