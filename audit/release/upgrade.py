@@ -69,7 +69,7 @@ def nginx(name, servers):
 
 def install(name, file):
     """The machines share one network and one disk here, so each nginx gets its own address and folder."""
-    written = file.read_text().replace("listen 443", f"listen {HOSTS[name]}:443")
+    written = re.sub(r"listen \[::\]:443.*", "", file.read_text()).replace("listen 443", f"listen {HOSTS[name]}:443")
     return nginx(name, re.sub("/etc/letsencrypt/live/[a-z.]+|/var/(lib|log)/nginx", rig.WORK, written))
 
 

@@ -40,7 +40,7 @@ certbot)
 apt-get) [[ $* != *nginx* ]] || nginx &>>"$WORK/$MACHINE.err" ;;
 systemctl)
   case $* in
-  daemon-reload) ;;
+  daemon-reload | *nginx-follow-names) ;;
   "reload nginx") nginx -t && nginx -s reload ;;
   stop*) stop "$2" ;;
   *) stop "${*: -1}" && start "${*: -1}" ;;

@@ -33,7 +33,7 @@ const RETRIES: (usize, Duration) = (4, Duration::from_millis(500));
 /// Follows a playlist's name when a cache asks only whether a player may have it.
 pub(super) const QUESTION: &str = ".allowed";
 /// The header in which our nginx shows a tracker or an origin its password.
-const PASSWORD_HEADER: &str = "swarmcast-hls-key";
+pub const PASSWORD_HEADER: &str = "swarmcast-hls-key";
 
 /// What an origin shares with its trackers so that they can admit players. It opens no video.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

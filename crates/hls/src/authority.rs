@@ -38,6 +38,11 @@ impl HlsAuthority {
         Ok(EdgeCertificate::derive(&self.signer)?.authority)
     }
 
+    /// By this a tracker knows the edge. Only the edge is given its private key.
+    pub fn edges_own(&self) -> io::Result<EdgeCertificate> {
+        EdgeCertificate::derive(&blake3::derive_key("swarmcast hls edge", &self.signer))
+    }
+
     /// When the terms that are given at `unix_s` expire.
     pub(super) fn expiry_s(unix_s: u64) -> u64 {
         (unix_s / PERIOD_S + 2) * PERIOD_S
@@ -47,7 +52,10 @@ impl HlsAuthority {
     pub(super) fn terms(&self, expires_s: u64) -> io::Result<HlsTerms> {
         let seed = blake3::keyed_hash(&self.signer, &expires_s.to_be_bytes());
         let issued = EdgeCertificate::issue(&self.signer, seed.as_bytes(), Some(expires_s))?;
-        Ok(HlsTerms { secret: self.admission.0, certificate: issued.pair })
+        Ok(HlsTerms {
+            secret: self.admission.0,
+            certificate: issued.pair + &self.edges_own()?.public_key,
+        })
     }
 }
 

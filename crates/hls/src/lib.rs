@@ -63,7 +63,7 @@ use swarmcast_proto::{PlayerRefusal, SigningKey, StreamUrl};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use self::admission::Caller;
-pub use self::admission::{AdmissionSecret, HlsAdmission};
+pub use self::admission::{AdmissionSecret, HlsAdmission, PASSWORD_HEADER};
 pub use self::authority::HlsAuthority;
 use self::index::Tag;
 use self::lessor::{Lessor, Question};

@@ -19,6 +19,8 @@ pub struct EdgeCertificate {
     pub authority: String,
     /// The certificate and its key, in PEM.
     pub pair: String,
+    /// The public half of that key, in PEM.
+    pub public_key: String,
 }
 
 impl EdgeCertificate {
@@ -53,7 +55,11 @@ impl EdgeCertificate {
             }
             let own = own.signed_by(&key, &Issuer::from_params(&authority, &signer))?;
             let authority = authority.self_signed(&signer)?.pem();
-            Ok(Self { authority, pair: own.pem() + &key.serialize_pem() })
+            Ok(Self {
+                authority,
+                pair: own.pem() + &key.serialize_pem(),
+                public_key: key.public_key_pem(),
+            })
         };
         issue().map_err(|error: rcgen::Error| io::Error::other(error))
     }

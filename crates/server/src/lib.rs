@@ -10,6 +10,7 @@
 
 pub mod acme;
 mod certificate_files;
+mod edge_proof;
 pub mod gateway;
 mod ingest;
 pub mod monitor;

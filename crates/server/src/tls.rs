@@ -5,14 +5,18 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use tokio_rustls::TlsAcceptor;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
+use tokio_rustls::rustls::server::danger::ClientCertVerifier;
+use tokio_rustls::rustls::server::{Acceptor, ClientHello, NoClientAuth, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
+use tokio_rustls::server::TlsStream;
 
+use crate::edge_proof::EdgeVerifier;
 use crate::monitor::Warning;
 use crate::validity::Validity;
 use swarmcast_http::EdgeCertificate;
@@ -25,9 +29,11 @@ const ACME_PROTOCOL: &[u8] = b"acme-tls/1";
 /// A gateway's certificate, which can be replaced while in use. Clones share it.
 #[derive(Clone)]
 pub struct Tls {
-    acceptor: TlsAcceptor,
+    config: Arc<ServerConfig>,
     /// It gives no tickets. In a crowd, a session is forgotten long before it could be resumed.
-    for_crowds: TlsAcceptor,
+    for_crowds: Arc<ServerConfig>,
+    /// At a tracker, it asks whoever calls by the edge's name to prove that it is the edge. No browser is asked.
+    for_edge: Arc<Mutex<Option<Arc<ServerConfig>>>>,
     certificates: Arc<Certificates>,
 }
 
@@ -54,11 +60,11 @@ impl Tls {
     /// Handshakes fail until a certificate is [installed](Self::install).
     pub fn without_certificate() -> Self {
         let certificates = Arc::new(Certificates::default());
-        let mut config = server_config(certificates.clone());
+        let mut config = server_config(certificates.clone(), Arc::new(NoClientAuth));
         config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into(), ACME_PROTOCOL.into()];
-        let acceptor = Arc::new(config.clone()).into();
+        let usual = Arc::new(config.clone());
         config.send_tls13_tickets = 0;
-        Self { acceptor, for_crowds: Arc::new(config).into(), certificates }
+        Self { config: usual, for_crowds: config.into(), for_edge: Arc::default(), certificates }
     }
 
     /// Gives new connections this chain and key, both in PEM. If they cannot be used, as when the
@@ -91,31 +97,53 @@ impl Tls {
         Ok(())
     }
 
+    /// The edge's own public key may follow the `pair`, if it is to prove that.
     pub(crate) fn install_for_edge(&self, pair: &str) -> io::Result<()> {
         let pair = pair.as_bytes();
         *self.certificates.for_edge.lock() = Some(parse(pair, pair)?.into());
+        *self.for_edge.lock() = EdgeVerifier::of(pair)
+            .map(|it| server_config(self.certificates.clone(), Arc::new(it)).into());
         Ok(())
+    }
+
+    /// Whether the edge is known by its key, and not by a password alone.
+    pub(crate) fn needs_edges_proof(&self) -> bool {
+        self.for_edge.lock().is_some()
     }
 
     /// For RTMPS, with whichever certificate viewers are shown at the time of each handshake.
     pub(crate) fn for_encoders(&self) -> Arc<ServerConfig> {
-        let mut config = server_config(self.certificates.clone());
+        let mut config = server_config(self.certificates.clone(), Arc::new(NoClientAuth));
         // An encoder connects too seldom to gain from resuming.
         config.send_tls13_tickets = 0;
         config.into()
     }
 
-    pub(crate) fn acceptor(&self, is_crowded: bool) -> TlsAcceptor {
-        if is_crowded { &self.for_crowds } else { &self.acceptor }.clone()
+    /// Completes a handshake. If the caller has shown a certificate, it is the edge.
+    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        stream: S,
+        is_crowded: bool,
+        buffer_bytes: usize,
+    ) -> io::Result<TlsStream<S>> {
+        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let is_by_edges_name = start.client_hello().server_name() == Some(EdgeCertificate::NAME);
+        let for_edge = is_by_edges_name.then(|| self.for_edge.lock().clone()).flatten();
+        let usual = if is_crowded { &self.for_crowds } else { &self.config };
+        let config = for_edge.unwrap_or_else(|| usual.clone());
+        start.into_stream_with(config, |it| it.set_buffer_limit(Some(buffer_bytes))).await
     }
 }
 
-fn server_config(certificates: Arc<Certificates>) -> ServerConfig {
+fn server_config(
+    certificates: Arc<Certificates>,
+    verifier: Arc<dyn ClientCertVerifier>,
+) -> ServerConfig {
     #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
     ServerConfig::builder_with_provider(ring::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("ring supports them")
-        .with_no_client_auth()
+        .with_client_cert_verifier(verifier)
         .with_cert_resolver(certificates)
 }
 

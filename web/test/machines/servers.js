@@ -38,7 +38,6 @@ export const Edge = {
   async create(server, _, { folder, record }) {
     const settings = folder
       .text("edge-nginx.conf")
-      .replace(/listen (443.*)/, "$& listen [::]:$1")
       .replace(/"[^"]*edge-trust\.pem"/, folder.path("edge-trust.pem"))
       .replaceAll(/\/etc\/letsencrypt\S*pem/g, folder.path("tls.pem"));
     const nginx = await Nginx.start(server, settings, "auto");

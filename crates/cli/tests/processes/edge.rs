@@ -73,6 +73,7 @@ fn site_in(edge: &Rig, rig: &Rig, [origin, standby]: [&str; 2]) -> String {
         .unwrap()
         .replace(&address(rig), origin)
         .replace(STANDBY, standby)
+        .replace("listen [::]:80;", "")
         .replace("listen 80;", &format!("listen unix:{folder}/edge;"))
         .replace("127.0.0.1:7359", &format!("unix:{folder}/lender"))
         .replace("/var/lib/nginx", &folder)
@@ -202,6 +203,15 @@ fn is_let_through(edge: &Rig, path: &str, from: usize, accept: &str) -> bool {
 
 /// The edge, and a function that gives the path of the object with some number.
 fn lone_edge(rig: &Rig, edge: &Rig) -> (Process, impl Fn(u64) -> String + use<>) {
+    changed_edge(rig, edge, str::to_owned)
+}
+
+/// The same, with a `change` to its file.
+fn changed_edge(
+    rig: &Rig,
+    edge: &Rig,
+    change: fn(&str) -> String,
+) -> (Process, impl Fn(u64) -> String + use<>) {
     // A header stands for the address. Rates are by the minute, cut to a sixtieth, so that time plays little part.
     let slowed =
         |word: &str| match word.strip_prefix("rate=").and_then(|it| it.strip_suffix("r/m;\n")) {
@@ -217,7 +227,7 @@ fn lone_edge(rig: &Rig, edge: &Rig) -> (Process, impl Fn(u64) -> String + use<>)
     let (before, _) = site.split_once("[0-9a-f]{8}").unwrap();
     let prefix = before[before.len() - 8..].to_owned();
     let path = move |number| format!("/edge/1-{:016}/0/{number}-{prefix}{:08}.bin", 0, 0);
-    (nginx(edge, &site, "edge"), path)
+    (nginx(edge, &change(&site), "edge"), path)
 }
 
 #[test]
@@ -244,15 +254,17 @@ fn a_lease_has_one_allowance_at_however_many_addresses_and_all_who_show_none_sha
 
 #[test]
 fn beyond_their_first_visits_all_addresses_together_have_one_limit_on_the_page() {
-    let (rig, edge) = (Rig::new(), Rig::new());
-    let _origin = rig.origin(&FLAGS.replace("1Gbit", "2Mbit"));
-    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
-    let _nginx = lone_edge(&rig, &edge);
-    let passes = |from| is_let_through(&edge, "/swarmcast.wasm", from, "*/*");
-    // Ten minutes of the budget pay for 446, and each address has 25.
-    let passed = (0..1_000).filter(|nth| passes(nth % 4)).count();
-    assert!((540..555).contains(&passed), "{passed}");
-    assert!((0..10).all(|_| passes(4)));
+    // Ten minutes of the larger budget pay for 4,460. A smaller one allows an office's 4,000. Each address has 25.
+    for (budget, shared) in [("20Mbit", 4_460), ("2Mbit", 4_000)] {
+        let (rig, edge) = (Rig::new(), Rig::new());
+        let _origin = rig.origin(&FLAGS.replace("1Gbit", budget));
+        wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+        let _nginx = lone_edge(&rig, &edge);
+        let passes = |from| is_let_through(&edge, "/swarmcast.wasm", from, "*/*");
+        let passed = (0..5_000).filter(|nth| passes(nth % 4)).count();
+        assert!((shared + 94..shared + 109).contains(&passed), "{passed}");
+        assert!((0..10).all(|_| passes(4)));
+    }
 }
 
 #[test]
@@ -270,6 +282,20 @@ fn an_edge_counts_a_large_object_as_several_and_none_if_its_budget_is_unlimited(
         assert!((800..1_450).contains(&counted), "{counted} at a weight of {weight}");
     }
     assert_eq!(passed(&FLAGS.replace("1Gbit", "unlimited"), 4_000_000_001), 1_500);
+}
+
+#[test]
+fn a_large_object_counts_in_full_though_its_leases_limit_first_refused_it() {
+    let (rig, edge) = (Rig::new(), Rig::new());
+    let _origin = rig.origin(FLAGS);
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    // The lender asks nothing of the lease, as if its allowance had just refilled each time.
+    let refilled =
+        |site: &str| site.replacen("limit_req zone=swarmcast_slow burst=30 nodelay;", "", 2);
+    let ((_nginx, path), permit) = (changed_edge(&rig, &edge, refilled), permits(&rig)(1, false));
+    let passes = |nth: &usize| is_let_through(&edge, &path(4_000_000_001), nth % 20, &permit);
+    let counted = (0..1_500).filter(passes).count() * 4;
+    assert!((800..1_450).contains(&counted), "{counted}");
 }
 
 #[test]
@@ -368,6 +394,7 @@ fn the_edges_file_needs_no_editing_for_a_certificate_that_is_not_certbots() {
     wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
 
     let site = site_in(&edge, &rig, [&address(&rig), STANDBY])
+        .replace("listen [::]:443 ssl http2;", "")
         .replace("listen 443", &format!("listen unix:{socket}"));
     let _nginx = nginx(&edge, &site, "edge");
     let mut openssl = Command::new("openssl");

@@ -2,6 +2,7 @@
 
 use std::fs::OpenOptions;
 use std::io::Write;
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -20,7 +21,7 @@ use crate::status::{Meter, Status};
 
 const KEY_FILE: &str = "edge-key";
 const AUTHORITY_FILE: &str = "edge-trust.pem";
-/// By this nginx knows the trackers that it asks about HLS players.
+/// By this nginx knows the trackers that it asks about HLS players, and proves itself to them.
 const TRACKERS_AUTHORITY_FILE: &str = "edge-trust-trackers.pem";
 /// A reverse proxy in front of the origin shows this to the edge.
 const CERTIFICATE_FILE: &str = "edge-certificate.pem";
@@ -79,7 +80,9 @@ pub fn prepare(
         write_secret(&authority, &certificate.authority)?;
         write_secret(&folder.join(CERTIFICATE_FILE), &certificate.pair)?;
         if nginx.asks_trackers() {
-            write_secret(&folder.join(TRACKERS_AUTHORITY_FILE), &admission.certificate()?)?;
+            // nginx takes the first certificate in a file for its own.
+            let pem = admission.edges_own()?.pair + &admission.certificate()?;
+            write_secret(&folder.join(TRACKERS_AUTHORITY_FILE), &pem)?;
         }
         status.note(nginx.write(budget)?);
     }
@@ -259,11 +262,13 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
             servers_in_order(&link.origin, link.standby.as_deref(), 512, STAYS_FIRST),
         ),
         ("tls", if_https(" ssl http2", "")),
+        ("unless_ipv6", if host.parse::<Ipv4Addr>().is_ok() { "#" } else { "" }.into()),
         ("unless_tls", if_https("", "#")),
         ("unless_rewind", if file.serves_rewind { "" } else { "#" }.into()),
         ("unless_trackers", if file.asks_trackers() { "" } else { "#" }.into()),
         ("origin", link.origin.clone()),
         ("standby", standby.clone()),
+        ("host", host.into()),
         ("port", port.to_string()),
         ("path", path.into()),
         ("stream", if file.paths == Paths::Named { "/[a-z0-9-]{1,40}" } else { "" }.into()),

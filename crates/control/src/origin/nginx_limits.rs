@@ -25,6 +25,8 @@ const LEAST_PART_BURST: f64 = 20.0;
 const MOST_SCRIPT_BYTES: f64 = 300e3;
 /// A crowd comes within minutes, and may be many times as large as the edge could feed.
 const SCRIPTS_BURST_MINUTES: f64 = 10.0;
+/// However small the budget, an office may open the page all at once. See journal 7606.
+const LEAST_SCRIPTS_BURST: f64 = 4_000.0;
 /// The bitrate that is allowed for if none is declared.
 const UNDECLARED: Rate = Rate::kbps(9_000);
 
@@ -90,6 +92,7 @@ impl Limits {
         let burst_first = (FIRST.1 / parts).max(FIRST_IN_A_PART.1).min(burst_third / 2.0);
         let object_share = max_object_len(Span::Of4) as f64 / MOST_SCRIPT_BYTES;
         let scripts_per_minute = self.requests.unwrap_or(0.0) * 6.0 * object_share;
+        let burst_scripts = (scripts_per_minute * SCRIPTS_BURST_MINUTES).max(LEAST_SCRIPTS_BURST);
         let whole = |number: f64| number.max(1.0).floor();
         // In the edge's headers, zero means no limit.
         let stated = |number: f64| self.requests.map_or(0.0, |_| number);
@@ -105,8 +108,25 @@ impl Limits {
             ("burst_thirds", whole(burst - 1.0)),
             ("burst_first", whole(burst_first)),
             ("scripts_per_minute", whole(scripts_per_minute)),
-            ("burst_scripts", whole(scripts_per_minute * SCRIPTS_BURST_MINUTES)),
+            ("burst_scripts", whole(burst_scripts)),
             ("burst_rest", whole(burst_third - burst_first)),
         ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::edge::most_budget_for;
+
+    use super::*;
+
+    #[test]
+    fn the_limit_that_nginx_states_shows_the_budget_that_it_was_set_up_for() {
+        for (step, bitrate) in (0..200).flat_map(|it| [(it, None), (it, Some(Rate::kbps(500)))]) {
+            let budget = Rate::kbps(1_000).scaled(1.06_f64.powi(step));
+            let stated = Limits::new(budget, bitrate).fill("{{requests_per_minute}}");
+            let over = most_budget_for(stated.parse().unwrap()).ratio(budget);
+            assert!((1.0..1.07).contains(&over), "{over} times {budget:?}");
+        }
     }
 }

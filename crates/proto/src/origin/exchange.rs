@@ -188,6 +188,7 @@ pub struct HlsTerms {
     /// By this it knows the edge, and players whom another server let in.
     pub secret: [u8; 32],
     /// By this the edge knows it, for a few minutes. It is a certificate and its key, in PEM.
+    /// The public key that the edge must prove follows them.
     pub certificate: String,
 }
 

@@ -126,14 +126,18 @@ impl Gateway {
 
     async fn accept(self: Arc<Self>, connection: Arc<Connection>) -> io::Result<()> {
         let first_byte = timeout(READ_TIMEOUT, connection.peek()).await??;
+        let needs_proof = || self.tls.get().is_some_and(Tls::needs_edges_proof);
         let Some(tls) = self.tls.get().filter(|_| first_byte == crate::tls::HANDSHAKE) else {
-            return self.routes.serve(connection.stream(), &connection, false).await;
+            return self.routes.serve(connection.stream(), &connection, false, needs_proof).await;
         };
-        let handshake = (tls.acceptor(connection.need_for_batching() > 0.0))
-            .accept_with(connection.stream(), |it| it.set_buffer_limit(Some(TLS_BUFFER_BYTES)));
         // Boxed, so that a connection without TLS does not hold room for it.
         let serve = async {
-            self.routes.serve(timeout(READ_TIMEOUT, handshake).await??, &connection, true).await
+            let is_crowded = connection.need_for_batching() > 0.0;
+            // Boxed, so that the room for it is given back once it is over.
+            let handshake = Box::pin(tls.accept(connection.stream(), is_crowded, TLS_BUFFER_BYTES));
+            let stream = timeout(READ_TIMEOUT, handshake).await??;
+            let is_proved = stream.get_ref().1.peer_certificates().is_some();
+            self.routes.serve(stream, &connection, true, || !is_proved && needs_proof()).await
         };
         Box::pin(serve).await
     }

@@ -54,11 +54,13 @@ async fn reset_when_closed(connection: &Connection) -> io::Result<()> {
 }
 
 impl Routes {
+    /// No password is heeded while the caller `lacks_proof` that it is the edge.
     pub async fn serve(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         connection: &Connection,
         is_encrypted: bool,
+        lacks_proof: impl Fn() -> bool + Copy + Send + Sync,
     ) -> io::Result<()> {
         let upgrade = &Mutex::new(None);
         let posts = &Mutex::new(Posts::None);
@@ -72,6 +74,9 @@ impl Routes {
             }
             api::caught_up(&self.api).await;
             let site = self.sites.route(request.uri_mut());
+            if site.hls_admission.is_some() && lacks_proof() {
+                request.headers_mut().remove(swarmcast_hls::PASSWORD_HEADER);
+            }
             let is_from_edge = site
                 .objects
                 .as_ref()
