@@ -248,8 +248,13 @@ fn a_lease_has_one_allowance_at_however_many_addresses_and_all_who_show_none_sha
     assert!((101..115).contains(&passed(200, &|_| permit(3, true))));
     assert!((31..34).contains(&passed(200, &forged)));
     assert!(passed(200, &|_| "*/*".into()) < 3);
-    // None of that has crowded out an office.
-    assert_eq!(passed(1, &|nth| permit(10 + nth as u32 % 20, false)), 200);
+    // None of that has crowded out an office, whose address is none of those.
+    assert!((0..200).all(|nth| is_let_through(
+        &edge,
+        &path(1),
+        200,
+        &permit(10 + nth % 20, false)
+    )));
 }
 
 #[test]
