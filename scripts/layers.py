@@ -35,7 +35,7 @@ LAYERS = {
     ],
     "terminal": ["address api link_file log output quantity signals", "status"],
     "store": ["durable key_file samples seal vital", "on_demand", "log", "recording rewind"],
-    "server": ["monitor recorder samples validity", "tls", "acme certificate_files gateway ingest", "server"],
+    "server": ["monitor recorder samples edge_proof validity", "tls", "acme certificate_files gateway ingest", "server"],
     "control": [
         "audience directory origin_names own_name reporter samples survivor ticket",
         "bill browsers follower tracker_key",
