@@ -17,6 +17,7 @@ The last two were found by the new unit tests. Loss now halves the limit.
 | Seconds of input that the other lacked at the end, one run each | Before | After |
 |---|---|---|
 | `brief_delays_stall_the_copy_of_input.py` | 23.5 | 1.3 |
+| 8 Mbit/s, 300 ms and 1% loss. The later run was on busy cores, and failed its control. | 29 | 4 |
 
 **What failed.** Cutting from the highest of the last three intervals let a thin line's queue reach 435 ms, where 400 is allowed. With the floor alone, the distant pair was still 7 s behind.
 

@@ -11,7 +11,9 @@
 
 A server that is known to lack some, and has nobody to leave it to, gives a playlist that starts at 0 and has no end. Its leases say `is_incomplete`. Of two full disks that each lack some, the one with more answers.
 
-**What failed.** A signed end at first excused a log from the bill's test, because a match that is ended late was billed as on air then. But a parted standby signs an end of its own. So a bare end no longer counts as being on air.
+**What failed.** With the 404 alone, televisions were still refused. The returning server held each request for seconds before the other was asked, and the copies of four matches took all of the other's cap. It now answers at once, and they share half.
+
+A signed end at first excused a log from the bill's test, because a match that is ended late was billed as on air then. But a parted standby signs an end of its own. So a bare end no longer counts as being on air.
 
 **Tests.** `the_dates_of_files_do_not_matter`, `a_log_that_stops_before_the_other_servers_video_does_is_not_whole`, `of_two_full_disks_that_each_lack_some_the_one_with_more_answers`, and the scripts.
 

@@ -19,7 +19,8 @@ const TAKEOVER_COPIES: f64 = 6.0;
 /// A new lease on the server's own port needs about this many copies of the cap, with its burst.
 const LEASE_COPIES: f64 = 3.0;
 
-/// A match that is over has the first share of the cap for its copy, and the second if nobody else wants that.
+/// Matches that are over have the first share of the cap for their copies, and the second if no live one wants that.
+/// They have it between them, since replays need the rest.
 const COPY_SHARES: [f64; 2] = [0.03, 0.5];
 
 /// What the gateway's threads must honour for a stream.
@@ -69,6 +70,8 @@ struct Usage {
     calls: f64,
     /// What it books of the cap for those who are watching.
     booked: Rate,
+    /// It only copies its folder.
+    is_copy: bool,
 }
 
 impl SharedBudget {
@@ -161,8 +164,10 @@ impl Member {
 
     /// The share of the cap for a stream that only copies its folder.
     pub fn share_for_copy(&self) -> Rate {
-        let pool = &mut self.budget.0.lock().cap;
-        let [needed, wanted] = COPY_SHARES.map(|share| pool.total.scaled(share));
+        let State { cap: pool, streams, .. } = &mut *self.budget.0.lock();
+        streams.entry(self.number).or_default().is_copy = true;
+        let copies = streams.values().filter(|it| it.is_copy).count() as f64;
+        let [needed, wanted] = COPY_SHARES.map(|share| pool.total.scaled(share / copies));
         pool.take(self.number, PoolDemand { needed, wanted, ..PoolDemand::default() }).min(wanted)
     }
 
@@ -228,5 +233,18 @@ impl Drop for Member {
         let State { cap, edge, streams, .. } = &mut *self.budget.0.lock();
         edge.iter_mut().chain([cap]).for_each(|pool| pool.leave(self.number));
         streams.remove(&self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_copies_of_matches_that_are_over_leave_half_of_the_cap_to_replays() {
+        let budget = SharedBudget::new(Rate::kbps(1_000), None);
+        let members = [(); 4].map(|()| budget.join());
+        let total = || members.iter().map(Member::share_for_copy).sum::<Rate>();
+        assert_eq!([(); 3].map(|()| total())[2], Rate::kbps(500));
     }
 }
