@@ -15,6 +15,8 @@
 An origin with `--rewind` whose log ends with an end starts in the replay, and signs nothing. One that sees the other origin go live begins a run too, where it used to exit, and so does one whose own encoder stays away while the other goes on.
 At first such an origin then waited for ever, having had no encoder to wait out. It now takes the end from the log that it follows.
 
+A pair also left the first group of the second half out of its log, whenever opening that took over 150 ms: a run began no earlier than its own start. Our first guess, that the end was too recent, was wrong. The run is now told since when its encoder has waited, as is an idle stream of `serve`. `second_half_reaches_only_one_origin.py` shows both faults.
+
 **What stays.** Without `--rewind` the origin exits at the end, as promised, so a later encoder finds the port closed. `watch` and HLS players stop at an end, so the guide now advises 1,800 s.
 
 **Tests.** `an_encoder_that_returns_after_the_end_begins_another_broadcast_even_after_a_restart`, and `encoder_that_returns_after_the_end_is_lost_in_silence.py`. That passed on a mere warning, and now needs the second half played and exported, by a pair too.

@@ -314,6 +314,7 @@ pub fn assemble(
     let disk = DiskWatch::start(folder.clone(), args.retention_bytes());
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     saved_share.iter().for_each(|it| origin.set_saved_edge_share(it.get()));
+    ingest.waited_since().into_iter().for_each(|it| origin.note_waiting_input(it));
     origin.set_server_key(&server_key);
     let recent = swarmcast_store::log::recent(&folder, &stream);
     let clock_file = swarmcast_server::ClockFile::open(&folder, &mut origin, &recent);

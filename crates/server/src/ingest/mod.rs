@@ -377,7 +377,10 @@ impl IngestBuilder {
             }
         };
         // Input is dated by when its socket was last seen empty.
-        self.expect_live(first_came.unwrap_or_else(clock::now) - TimeDelta::millis(200));
+        let before = |came| came - TimeDelta::millis(200);
+        self.ingest.waited_since =
+            first_came.map(before).into_iter().chain(self.ingest.waited_since).min();
+        self.expect_live(before(first_came.unwrap_or_else(clock::now)));
     }
 
     /// Has the `encoders` of this `input` go on from the last that an earlier run saved of it.
@@ -492,6 +495,7 @@ pub struct Ingest {
     novelty: NoveltyReader,
     operator: Operator,
     earliest: Instant,
+    waited_since: Option<Instant>,
     /// How many inputs have not ended.
     open: usize,
     /// One has come to its end, so the broadcast will too, whatever becomes of the others.
@@ -536,6 +540,7 @@ impl Ingest {
             novelty: NoveltyReader::default(),
             operator: Operator::default(),
             earliest: clock::now(),
+            waited_since: None,
             open: 0,
             has_any_ended: false,
             pipes: 0,
@@ -601,6 +606,11 @@ impl Ingest {
         {
             tracing::warn!("The subtitles' place could not be saved: {error}");
         }
+    }
+
+    /// Since when an encoder had been waiting for it to be opened, if any had.
+    pub fn waited_since(&self) -> Option<Instant> {
+        self.waited_since
     }
 
     /// No input will be dated before this.
