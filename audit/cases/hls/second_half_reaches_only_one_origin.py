@@ -29,7 +29,7 @@ def trial(name: str, fed: str) -> str:
         Feed(FRAMES[: 12 * FPS], site.inputs())
         if not has_ended(1):
             failed("the first half did not end")
-        time.sleep(9)  # A return within --max-feed-lag of the end is known issue 7318.
+        time.sleep(9)  # A sooner return to only the standby is known issue 7318.
         feed, ends = Feed(FRAMES, [inputs[it] for it in fed], 20 * FPS), 2
     feed.until(26)
     player = Player(site.edge + "/hls/master.m3u8", site.address(1))
