@@ -6,6 +6,6 @@
 
 **Fix.** The frame rate, which bounds what the other owes, is now counted by the feed's own clock.
 
-**What failed.** Beginning the comparison again whenever the feed gained on its dates passed in simulation, and not on real processes.
+**What failed.** Beginning the comparison again whenever the feed gained on its dates did not cure it on real processes.
 
-**Tests.** `a_standby_that_returns_with_a_backlog_leaves_the_origin_in_its_place` and `returning_standby_ousts_a_healthy_origin.py`.
+**Tests.** `a_backlog_at_the_start_is_not_owed_by_the_other` and `returning_standby_ousts_a_healthy_origin.py`.

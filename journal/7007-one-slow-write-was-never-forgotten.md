@@ -6,4 +6,4 @@
 
 **Fix.** It is forgotten once neither origin has had one half as slow for 45 s. With 30 s, or with only our own writes counted, two disks that stall together every half minute changed places again and again.
 
-**Tests.** `one_slow_write_at_the_standby_is_forgotten_within_a_minute` and `one_old_hiccup_delays_every_takeover_from_a_hung_disk.py`.
+**Tests.** `a_slow_write_is_forgotten_though_no_later_one_lasts_long_enough_to_be_seen`, `one_slow_write_at_the_standby_is_forgotten_within_a_minute` and `one_old_hiccup_delays_every_takeover_from_a_hung_disk.py`.

@@ -250,20 +250,3 @@ fn one_slow_write_at_the_standby_is_forgotten_within_a_minute() {
     swarm.run(TimeDelta::millis(1_300));
     assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(TakeoverCause::DiskHung));
 }
-
-#[test]
-fn a_standby_that_returns_with_a_backlog_leaves_the_origin_in_its_place() {
-    let mut swarm = pair_with(2, |_| {});
-    swarm.hosts.remove(&STANDBY);
-    swarm.run(TimeDelta::secs(31));
-    swarm.start_origin(STANDBY, None, WALL_CLOCK + 36);
-    let studio = swarm.origin_at(STANDBY).1;
-    // As out of ffmpeg, which encodes it at four times its speed and gives no names to keyframes.
-    studio.has_own_encoder = true;
-    studio.backlog = TimeDelta::secs(30);
-    swarm.run_with(TimeDelta::secs(20), |swarm| {
-        let studio = swarm.origin_at(STANDBY).1;
-        studio.gain(TimeDelta::millis(3));
-    });
-    assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), None);
-}
