@@ -21,4 +21,16 @@ It errs towards silence, since a false alarm teaches people to ignore it. [The m
 
 **False alarms that were mended.** Those two; the same tone in two runs that were piped in at once; a loop longer than either origin's share of it; and GStreamer's mark of a keyframe two pictures early.
 
+**Cost.** These are of a lone folder of made-up FLV, exported as MP4 by the dev build, on two cores of a busy machine. The check has threads of its own, but its effect on the time of an export with cores to spare was not measured. In processor time it misses the aim of a fifth.
+
+| Match | Processor time, before and after | Peak memory |
+|---|---|---|
+| 5 minutes at 6 Mbit/s | 0.57 and 0.67 s; 0.77 and 0.86 s | 47 MB; 82 MB |
+| 2 hours of tiny frames | 1.5 s; 2.1 and 2.6 s | 29 MB; 52 MB |
+| 20 hours of tiny frames | 13.9 s; 21.7 s | 29 MB; 94 MB |
+
+Its lists stop growing at about nine hours of one source. `verify` now reads the input and the log a second time, to name their jumps.
+
+**Drawn histories.** Of seeds 0 to 319, one export was wrong and exited with 0: the check did not yet allow for two clocks. It now compares them by the pictures that were written once, and fails that export, which is known issue 7206. Those histories have saved input and its copies, but no log and only one encoder.
+
 **Tests.** `check/tests.rs`, `drawn_exports.rs` and `export_of_the_log_names_no_gap.py`.

@@ -11,4 +11,6 @@ Making the rest a group of its own was not built: everything after the index tak
 
 **Wrong guess.** At first any wait counted as a hole. A clip that was played twice then lost the end of its first showing. It now takes a wait of a second, and another folder's copy of about that time.
 
+**Found by drawn histories.** In three of about 300, the other copy of such a hole went in a second file, so a clip by date could miss it. A chunk of MP4 lasts until the next picture, which hid the wait. The join counted the pictures after the hole as an overlap. And a third input was refused for displacing the group with the hole. All three are mended.
+
 **Tests.** `cuts.rs`, `drawn_exports.rs`, `export_of_a_pair_goes_back_and_repeats.py` and `export_repeats_after_an_outage_of_both_feeds.py`.

@@ -14,8 +14,8 @@ use crate::recording::record;
 use crate::rig::*;
 
 const SEEDS: Range<u64> = 0..40;
-/// In these, an input that was set apart has the whole of a group in which the first file has a hole.
-const ONCE_WRONG: [u64; 2] = [105, 133];
+/// In these, the first file had a hole within a group that another input could fill.
+const ONCE_WRONG: [u64; 3] = [105, 133, 302];
 /// When the match began: in seconds since 1970, and to the minute.
 const BEGAN_S: u64 = 1_800_000_000;
 const BEGAN: &str = "2027-01-15T08:00";

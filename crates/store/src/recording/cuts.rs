@@ -4,20 +4,15 @@
 use swarmcast_media::MediaTime;
 use swarmcast_proto::TimeDelta;
 
-use super::holes::LEAST_HOLE;
 use super::index::Group;
 use super::twins::MAX_LAG;
 
 pub fn cut_at_filled_holes(file: &mut [Group]) {
     for nth in 0..file.len() {
         let (before, [group, later @ ..]) = file.split_at_mut(nth) else { continue };
-        let (Some(hole), Some(next)) = (group.hole, later.first()) else { continue };
+        let (Some(hole), Some(next)) = (group.open_hole(), later.first()) else { continue };
         let (_, wait) = group.longest_wait;
-        if group.is_closed
-            || wait <= LEAST_HOLE
-            || next.folder == group.folder
-            || hole.pictures >= group.pictures.len()
-        {
+        if next.folder == group.folder || hole.pictures >= group.pictures.len() {
             continue;
         }
         // Neither may have a twin, but other groups of their takes then show how their clocks differ.

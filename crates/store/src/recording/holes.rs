@@ -2,7 +2,7 @@
 //! source is lost. The other folder may have that. See journal 1864.
 
 use swarmcast_media::{MediaTime, Part, PictureTime};
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::index::Group;
 
@@ -35,6 +35,7 @@ impl Pace {
 pub fn open_holes(groups: &mut [Group]) {
     for nth in 0..groups.len() {
         let (group, later) = groups[nth..].split_first_mut().expect("it is that long");
+        group.longest_wait = wait_by_timestamps(group).unwrap_or(group.longest_wait);
         let (since, wait) = group.longest_wait;
         if group.is_saved()
             && group.is_closed
@@ -44,6 +45,17 @@ pub fn open_holes(groups: &mut [Group]) {
             (group.end, group.is_closed) = (since, false);
         }
     }
+}
+
+/// A chunk of MP4 lasts until the next picture, however late, and so hides the wait for that.
+fn wait_by_timestamps(group: &Group) -> Option<(Instant, TimeDelta)> {
+    let hole = group.hole.filter(|_| group.longest_wait.1 <= LEAST_HOLE && group.is_closed)?;
+    let (ends, usual) =
+        (hole.ends?, hole.begins.scaled(1.0 / (hole.pictures as f64 - 1.0).max(1.0)));
+    let is_slide = hole.pictures == 1 || ends - hole.begins < usual * 4;
+    let was_waited_for =
+        group.end - group.start >= ends - LEAST_HOLE.min((ends - hole.begins).scaled(0.5));
+    (was_waited_for && !is_slide).then_some((group.start + hole.begins, ends - hole.begins))
 }
 
 /// Whether what follows the longest wait in `group` is a backlog. If one is cut short, the loss is at its end.

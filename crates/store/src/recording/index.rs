@@ -15,7 +15,7 @@ use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 
 use super::folder::Folder;
 use super::folder_reader::Choice;
-use super::holes::{LEAST_JUMP_TICKS, Pace, open_holes};
+use super::holes::{LEAST_HOLE, LEAST_JUMP_TICKS, Pace, open_holes};
 use super::slice::{Slice, Take};
 use super::video::{self, Account};
 
@@ -234,6 +234,16 @@ impl Group {
     /// Or else only the log has it.
     pub fn is_saved(&self) -> bool {
         matches!(self.id.take, Take::Saved { .. })
+    }
+
+    /// Its hole, if it was left open for another copy to fill that.
+    pub fn open_hole(&self) -> Option<Hole> {
+        self.hole.filter(|_| !self.is_closed && self.longest_wait.1 > LEAST_HOLE)
+    }
+
+    /// How long it plays for if that is done.
+    pub fn length_before_hole(&self) -> TimeDelta {
+        self.open_hole().map_or(self.length, |it| it.begins)
     }
 
     /// Whether it has all the pictures of a `copy`, but for one that is cut short or known to be damaged.

@@ -55,7 +55,8 @@ pub fn join([first, second]: [&mut [Group]; 2], leader: usize) -> Joined {
             let other_end = sides[1 - side].last().map(|it| (it.folder, it.id));
             !unbroken_through(unbroken[1 - side], sides[1 - side])
                 && between.iter().any(|it| Some((it.folder, it.id)) == other_end)
-                && lasts(&between) > room + JITTER
+                && between.iter().fold(length, |sum, it| sum + it.length_before_hole())
+                    > room + JITTER
         };
         main.extend(
             last_twins
