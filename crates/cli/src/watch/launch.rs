@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 #[cfg(windows)]
 use std::os::windows::io::OwnedHandle as OwnedFd;
 use std::process::{Child, ChildStdin, Command, Stdio};
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use clap::ValueEnum;
 use swarmcast_media::Format;
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, CatchUp, CatchUpBy, PlayerCommand, Queue};
+
+use super::mpv::Mpv;
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Choice {
@@ -67,6 +69,8 @@ pub struct Launched {
     child: Child,
     program: &'static str,
     catch_up: CatchUp,
+    /// What it says that it has in hand, if it can.
+    levels: Option<Receiver<Duration>>,
     input: Input,
 }
 
@@ -80,7 +84,7 @@ enum Input {
 impl Launched {
     pub fn start(choice: Choice, url: &str) -> Result<Self> {
         let wanted = PROGRAMS.iter().filter(|it| choice == Choice::Any || choice == it.choice);
-        for &Program { path: program, flags, speed_command, .. } in wanted {
+        for &Program { choice, path: program, flags, speed_command } in wanted {
             let mut command = Command::new(program);
             command.args(flags.split(' ')).arg(if speed_command.is_some() {
                 url
@@ -89,17 +93,22 @@ impl Launched {
             });
             // A proxy would fetch its own 127.0.0.1, and the terminal belongs to the status line.
             command.env_remove("http_proxy").stdout(Stdio::null()).stderr(Stdio::null());
-            let mut child = match command.stdin(Stdio::piped()).spawn() {
+            let (mpv, stdin) = (choice == Choice::Mpv).then(Mpv::open).flatten().unzip();
+            let mut child = match command.stdin(stdin.unwrap_or_else(Stdio::piped)).spawn() {
                 Ok(child) => child,
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 Err(error) => bail!("cannot run {program}: {error}; choose another with --player"),
             };
-            let stdin = child.stdin.take().expect("it was piped");
+            let (commands, levels) = mpv.map(|it| (it.commands, it.levels)).unzip();
+            let mut stdin = || child.stdin.take().expect("it was piped");
             let (method, input) = match speed_command {
-                Some(command) => (CatchUpBy::Speed, write_speeds(stdin, command)),
-                None => (CatchUpBy::Skipping, write_video(stdin)),
+                Some(command) => {
+                    let commands = commands.unwrap_or_else(|| Box::new(stdin()));
+                    (CatchUpBy::Speed, write_speeds(commands, command))
+                }
+                None => (CatchUpBy::Skipping, write_video(stdin())),
             };
-            return Ok(Self { child, program, catch_up: CatchUp::new(method), input });
+            return Ok(Self { child, program, catch_up: CatchUp::new(method), levels, input });
         }
         bail!("found no such player; install mpv, VLC or ffplay, or leave out --player")
     }
@@ -108,6 +117,9 @@ impl Launched {
     pub fn push(&mut self, command: &PlayerCommand) {
         let PlayerCommand::Play { generation, .. } = command else { return };
         let speed = self.catch_up.speed();
+        if let Some(level) = self.levels.as_ref().and_then(|it| it.try_iter().last()) {
+            self.catch_up.observe(level);
+        }
         let is_admitted = self.catch_up.admit(clock::now(), generation);
         match &mut self.input {
             Input::Video(queue) if is_admitted => _ = queue.push(command.clone()),
@@ -152,9 +164,14 @@ impl Drop for Launched {
     }
 }
 
-fn write_speeds(mut stdin: ChildStdin, command: &'static str) -> Input {
+fn write_speeds(mut stdin: Box<dyn Write + Send>, command: &'static str) -> Input {
     let (sender, speeds) = mpsc::sync_channel(16);
-    thread::spawn(move || speeds.iter().try_for_each(|speed| writeln!(stdin, "{command} {speed}")));
+    thread::spawn(move || {
+        // In one write, since another thread may be asking a question.
+        speeds
+            .iter()
+            .try_for_each(|speed| stdin.write_all(format!("{command} {speed}\n").as_bytes()))
+    });
     Input::Speeds(sender)
 }
 

@@ -4,6 +4,7 @@ mod client;
 mod events;
 mod launch;
 mod mp4_recording;
+mod mpv;
 mod players;
 mod progress;
 mod proxy;

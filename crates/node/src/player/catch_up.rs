@@ -1,8 +1,8 @@
 //! Brings a media player back to the live edge.
 //!
 //! After a stall the viewer hands video over a little faster than real time. A player that runs at
-//! its normal speed only buffers the difference, and stays as far behind as it ever was. Players do
-//! not tell us their buffer level, but it follows from what they were given, and when. See journal 75.
+//! its normal speed only buffers the difference, and stays as far behind as it ever was. Few players
+//! tell us their buffer level, but it follows from what they were given, and when. See journal 75.
 
 use std::time::Duration;
 
@@ -53,6 +53,13 @@ impl CatchUp {
     /// About how much video the player had in hand after the last generation.
     pub fn level(&self) -> Duration {
         self.level
+    }
+
+    /// The player says that it has this `level` in hand. That is more than we reckon if it has lost time, as in a pause.
+    pub fn observe(&mut self, level: Duration) {
+        if level > self.level + MAX_LEVEL {
+            self.level = level;
+        }
     }
 
     /// The speed at which it should play from now on.
@@ -115,6 +122,17 @@ mod tests {
     fn a_player_that_can_hurry_misses_nothing() {
         let (level, given) = run(CatchUpBy::Speed, 40);
         assert!(level < MAX_LEVEL && !given.contains(&false));
+    }
+
+    #[test]
+    fn one_that_says_that_it_has_lost_time_hurries_and_is_known_to_be_behind() {
+        let mut player = CatchUp::new(CatchUpBy::Speed);
+        let speeds = [500, 5_000].map(|ms| {
+            player.observe(Duration::from_millis(ms));
+            player.admit_timed(Instant::ZERO, Duration::from_millis(100), false);
+            player.speed()
+        });
+        assert!(speeds == [1.0, CATCH_UP_SPEED] && player.level() > Duration::from_secs(5));
     }
 
     #[test]
