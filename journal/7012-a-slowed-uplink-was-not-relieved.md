@@ -9,3 +9,5 @@
 **What liars gain.** The estimate falls only on the word of most children, by prefix. Such a majority could already force a takeover (known issue 30), and each further one within an hour takes four times as long.
 
 **Tests.** `standby_idles_while_a_slowed_origin_starves_the_crowd.py` and `takeover_from_a_choked_uplink_comes_late.py`.
+
+With the fix, the standby took over after 5 s in all four of their cases, and apps played 97 to 100%. Both need several idle cores, so neither is in CI.
