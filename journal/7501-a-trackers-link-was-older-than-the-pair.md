@@ -8,4 +8,4 @@
 
 The name follows the rest of the terms, where 0.7 does not read. So the control connection's version stays.
 
-**The test** is `operator/tracker_with_an_old_link_passes_the_check.py`, which now requires both the warning and the service.
+**The tests** are `operator/tracker_with_an_old_link_passes_the_check.py`, which now requires both the warning and the service, and `serve/unlike_pair_does_harm_at_a_takeover.py`.

@@ -14,8 +14,8 @@ use swarmcast_proto::{Instant, StreamKey, StreamUrl, TimeDelta};
 use swarmcast_server::monitor::{Figure, Reading, StreamReading, Warning};
 
 use crate::directory::{Directory, Entry, Labels};
-use crate::log;
 use crate::signals::Stop;
+use crate::{log, origin_names};
 
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 const TURN: Duration = Duration::from_millis(100);
@@ -102,7 +102,11 @@ pub fn follow(
             }
             outcome = all.values_mut().try_for_each(|it| it.tend(now));
             all.retain(|_, it| it.thread.is_some() || !it.task.is_stopped());
-            report(&|| reading(all.values(), lists.warning()));
+            report(&|| {
+                let mut reading = reading(all.values(), lists.warning());
+                reading.warnings.extend(lists.old_link(server));
+                reading
+            });
             thread::sleep(TURN);
         }
         all.values().for_each(|it| it.task.is_stopped.store(true, Ordering::Relaxed));
@@ -212,6 +216,11 @@ impl Lists {
         // Our link may be older than the pair.
         streams.values().filter_map(|(link, ..)| link.standby.clone()).for_each(|it| self.ask(it));
         self.by_server.values().any(Result::is_ok).then_some(streams)
+    }
+
+    fn old_link(&self, link: &StreamUrl) -> Option<Warning> {
+        let is_linked = |it: &String| *it == link.origin || link.standby.as_ref() == Some(it);
+        self.servers.iter().find(|it| !is_linked(it)).map(|it| origin_names::old_link(it))
     }
 
     fn warning(&self) -> Option<Warning> {

@@ -83,11 +83,15 @@ impl OriginNames {
     }
 
     pub fn warning(&self, tracker: &SeparateTracker) -> Option<Warning> {
-        let standby = tracker.name_of_origin(true).filter(|_| self.told[1] != self.linked[1])?;
-        let text = format!(
-            "This tracker's link lacks the other origin, {standby}. It has been told of that one, but \
-             would not find it after a restart. Start it again with the link in the origin's data folder."
-        );
-        Some(Warning { code: "old_link", text })
+        tracker.name_of_origin(true).filter(|_| self.told[1] != self.linked[1]).map(old_link)
     }
+}
+
+/// For a tracker or a relay that has been told of an `other` origin than those in its link.
+pub fn old_link(other: &str) -> Warning {
+    let text = format!(
+        "Its link lacks the other origin, {other}. It has been told of that one, but might not find it \
+         after a restart. Start it again with the link in the origin's data folder."
+    );
+    Warning { code: "old_link", text }
 }

@@ -339,7 +339,7 @@ impl SeparateTracker {
             figures.leases[Server::Edge as usize].usage = parts[index];
             origin.send(&ToOrigin::Figures(figures));
         }
-        let stats = (0..).zip(self.frontend.swarm_stats(&prices));
+        let stats = (0..).zip(self.frontend.swarm_stats(&prices, |_| false));
         let mut messages = Vec::from_iter(stats.map(|(id, stats)| ToOrigin::Stats(id, stats)));
         messages.extend(self.frontend.own_leases().map(|(at, rate)| ToOrigin::OwnLease(at, rate)));
         self.survey_round = self.survey_round.wrapping_add(1);

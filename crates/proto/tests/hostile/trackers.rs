@@ -171,6 +171,33 @@ fn a_viewer_with_no_peers_follows_a_takeover_by_way_of_its_tracker() {
 }
 
 #[test]
+fn a_viewer_with_a_lease_at_a_tracker_and_another_at_the_origin_counts_once() {
+    let mut swarm = servers(1, |_| {});
+    let (viewer, at) = (swarm.join_with_no_peers(), swarm.trackers[0]);
+    swarm.gather(0);
+    cut(&mut swarm, move |from, to| (from, to) == (viewer, at));
+    let (mut most_leases, mut most_counted) = (0, 0);
+    swarm.run_with(secs(40), |swarm| {
+        let origin = &swarm.origin().0.role;
+        most_leases = origin.own_leases().count().max(most_leases);
+        most_counted = origin.audience().watching.max(most_counted);
+    });
+    assert_eq!((most_leases, most_counted), (2, 1));
+}
+
+#[test]
+fn a_tracker_is_told_the_other_origins_name() {
+    let mut swarm = servers(1, |_| {});
+    let at = swarm.trackers[0];
+    assert_eq!(tracker(&swarm, at).name_of_origin(true), None);
+    let (named, other_origin) = (vec![(at.to_string(), vec![at])], Some("b.test:443".into()));
+    let policy = TrackerPolicy { named, other_origin, ..Default::default() };
+    swarm.origin().0.role.set_tracker_policy(policy);
+    swarm.run(secs(2));
+    assert_eq!(tracker(&swarm, at).name_of_origin(true), Some("b.test:443"));
+}
+
+#[test]
 fn a_tracker_serves_on_through_a_takeover_and_a_restart_of_the_origin() {
     let mut swarm = servers(1, |it| (it.paid, it.has_standby) = (true, true));
     gather(&mut swarm, 6);

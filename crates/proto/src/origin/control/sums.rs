@@ -71,6 +71,11 @@ impl<'a> Sums<'a> {
         self.0.iter().flat_map(|it| &it.own_leases).map(|(&holder, &(rate, _))| (holder, rate))
     }
 
+    /// Whether a tracker that is alive has given `holder` a lease on the origin's own port.
+    pub fn has_own_lease(self, holder: SocketAddr) -> bool {
+        self.alive().any(|it| it.own_leases.contains_key(&holder))
+    }
+
     pub fn awaiting_leases(self) -> usize {
         self.alive().map(|it| it.figures.awaiting_leases as usize).sum()
     }

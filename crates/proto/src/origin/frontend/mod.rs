@@ -571,9 +571,16 @@ impl Frontend {
     }
 
     /// How each rendition's viewers are doing, given what a lane costs in each.
-    pub fn swarm_stats(&self, lane_prices: &[Rate]) -> Vec<SwarmStats> {
+    /// A leaseholder that has moved keeps its old lease until that lapses, so it may be `counted_elsewhere`.
+    pub fn swarm_stats(
+        &self,
+        lane_prices: &[Rate],
+        counted_elsewhere: impl Fn(SocketAddr) -> bool,
+    ) -> Vec<SwarmStats> {
         let mut leased = self.edge.dependants();
-        leased.retain(|&address, _| !self.tracker.counts_as_watching(address));
+        leased.retain(|&address, _| {
+            !self.tracker.counts_as_watching(address) && !counted_elsewhere(address)
+        });
         self.players.absent().for_each(|address| _ = leased.remove(&address));
         let describe = |(&lane, id): (&Rate, u8)| {
             let mut stats = self.tracker.audience(id, lane);
