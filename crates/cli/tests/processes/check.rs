@@ -95,7 +95,7 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
         origin.wait_to_say("Keeping the old TLS certificate: the file's is not for live.test");
         drop((origin, encoder));
         let _on_air = go_live();
-        assert_only(check(), &[("origin certificate", "another name")]);
+        assert_only(check(), &[("origin certificate", "another name"), NO_VIDEO_BY_HTTPS]);
         server.sh("nft add rule inet wall in udp dport 443 drop");
         assert!(check()["origin udp"].starts_with("failed"));
     });

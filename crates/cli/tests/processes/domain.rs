@@ -174,7 +174,7 @@ fn a_refusal_is_explained_and_the_broadcast_goes_on_without_browsers() {
         let outside = internet.server("50mbit");
         assert_only(
             problems(&outside, &world.rig, "data/link"),
-            &[("origin certificate", "there is none")],
+            &[("origin certificate", "there is none"), ("viewer https-only", "gets no video")],
         );
         assert_eq!(origin.said().matches("Asking ca.test").count(), 1, "it must wait to ask again");
     });
