@@ -19,7 +19,7 @@ for name in ("shop", "stolen"):
 first, standby = pair("pair", 1, "--rewind", "1h", "--ticket-issuer", "shop.pem", start=False)
 standby.flags += ["--ticket-issuer", "stolen.pem"]
 first.start(), standby.start(), first.ready(), standby.ready()
-Path(path("old-link")).write_text(re.sub(r"standby=[^&]*&", "", Path(path(first.data), "link").read_text()))
+Path(path("old-link")).write_text(re.sub(r"&standby=[^&\s]*", "", Path(path(first.data), "link").read_text()))
 Path(path("tracker.key")).write_text(run("tracker-key", "--data", first.data, "--for", "11.9.0.1:7351").stdout)
 spawn("tracker", [BINARY, "tracker", "old-link", *"--key tracker.key --listen 11.9.0.1:7351".split()])
 match = first.add("cup", tickets=True)
