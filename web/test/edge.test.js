@@ -148,7 +148,7 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   const unmade = path.replace(/\/\d+-(\w+\.bin)$/, "/200-$1");
   // Each request shows another lease, as for a cheat who has had many.
   const config = readFileSync(`${origin.data}/edge-nginx.conf`, "utf8");
-  const [, key] = config.match(/secure_link_md5 "\S+ (\S+)"/);
+  const [, key] = config.match(/default "\$swarmcast_lease_name (\S+)"/);
   const cheat = `
     import { createHash, randomUUID } from "node:crypto";
     const sign = (name) => name + createHash("md5").update(name + " ${key}").digest("base64url");

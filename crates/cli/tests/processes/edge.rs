@@ -203,14 +203,14 @@ fn is_let_through(edge: &Rig, path: &str, from: usize, accept: &str) -> bool {
 
 /// The edge, and a function that gives the path of the object with some number.
 fn lone_edge(rig: &Rig, edge: &Rig) -> (Process, impl Fn(u64) -> String + use<>) {
-    changed_edge(rig, edge, str::to_owned)
+    changed_edge(rig, edge, &str::to_owned)
 }
 
 /// The same, with a `change` to its file.
 fn changed_edge(
     rig: &Rig,
     edge: &Rig,
-    change: fn(&str) -> String,
+    change: &dyn Fn(&str) -> String,
 ) -> (Process, impl Fn(u64) -> String + use<>) {
     // A header stands for the address. Rates are by the minute, cut to a sixtieth, so that time plays little part.
     let slowed =
@@ -258,6 +258,30 @@ fn a_lease_has_one_allowance_at_however_many_addresses_and_all_who_show_none_sha
 }
 
 #[test]
+fn a_trackers_permits_work_by_a_clock_that_is_half_a_day_out_and_not_two_days_later() {
+    let rig = Rig::new();
+    let _origin = rig.origin(FLAGS);
+    wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
+    let key = PermitKey::of(&key_file::load(&rig.path("data/key")).unwrap().unwrap());
+    // The number of the period before each of these ends in another count of nines.
+    for now_s in [1_812_300_000, 1_812_099_999, 1_810_020_000, 1_800_000_000, 2_000_000_000_u64] {
+        let edge = Rig::new();
+        let stopped = |site: &str| site.replace("$msec 01234", &format!("{now_s}.000 01234"));
+        let (_nginx, path) = changed_edge(&rig, &edge, &stopped);
+        let passes = |accept: &str, from| is_let_through(&edge, &path(1), from, accept);
+        // Requests with no good permit now have no allowance left.
+        assert!((0..40).filter(|&from| passes("*/*", from)).count() < 40);
+        let works = |(holder, given_s): (u32, u64)| {
+            let key = PermitKey::Dated(key.dated(given_s));
+            let permit = key.issue((([192, 0, 2, 1], 1).into(), holder), holder == 1).header();
+            (0..5).all(|from| passes(&permit, 100 + from))
+        };
+        let given = [now_s, now_s + 49_000, now_s - 49_000, now_s - 172_800, now_s - 300_000];
+        assert_eq!(Vec::from_iter((0..).zip(given).map(works)), [true, true, true, false, false]);
+    }
+}
+
+#[test]
 fn beyond_their_first_visits_all_addresses_together_have_one_limit_on_the_page() {
     // Ten minutes of the larger budget pay for 4,460. A smaller one allows an office's 4,000. Each address has 25.
     for (budget, shared) in [("20Mbit", 4_460), ("2Mbit", 4_000)] {
@@ -297,7 +321,7 @@ fn a_large_object_counts_in_full_though_its_leases_limit_first_refused_it() {
     // The lender asks nothing of the lease, as if its allowance had just refilled each time.
     let refilled =
         |site: &str| site.replacen("limit_req zone=swarmcast_slow burst=30 nodelay;", "", 2);
-    let ((_nginx, path), permit) = (changed_edge(&rig, &edge, refilled), permits(&rig)(1, false));
+    let ((_nginx, path), permit) = (changed_edge(&rig, &edge, &refilled), permits(&rig)(1, false));
     let passes = |nth: &usize| is_let_through(&edge, &path(4_000_000_001), nth % 20, &permit);
     let counted = (0..1_500).filter(passes).count() * 4;
     assert!((800..1_450).contains(&counted), "{counted}");

@@ -228,6 +228,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         Some(path) => format!("\"{}\"", quoted(path)),
         None => format!("/etc/letsencrypt/live/{host}/{name}"),
     };
+    let [permit_key, permit_secret] = file.permit_key.texts().expect("it is an origin's");
     let values = [
         ("tls_cert", or_certbots(&file.tls_cert, "fullchain.pem")),
         ("tls_key", or_certbots(&file.tls_key, "privkey.pem")),
@@ -273,7 +274,8 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("path", path.into()),
         ("stream", if file.paths == Paths::Named { "/[a-z0-9-]{1,40}" } else { "" }.into()),
         ("key", secret.into()),
-        ("permit_key", file.permit_key.text()),
+        ("permit_key", permit_key),
+        ("permit_secret", permit_secret),
         ("has_budget", (budget != UNLIMITED).to_string()),
         ("key_prefix", format!("{key_prefix:08x}")),
         ("serves_hls", serves_hls.to_string()),

@@ -35,7 +35,7 @@ pub(crate) use self::lease_length::longest_under;
 pub use self::leases::EdgeStats;
 pub(crate) use self::leases_out::LeasesOut;
 pub use self::object::{ObjectName, max_object_len, span_for};
-pub use self::permit::{Permit, PermitKey};
+pub use self::permit::{DatedPermitKey, Permit, PermitKey};
 pub(crate) use self::places::GRANTORS;
 pub(crate) use self::published::{Price, Published};
 pub use self::request_limit::{most_budget_for, requests_per_second};

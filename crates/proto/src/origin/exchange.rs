@@ -177,7 +177,7 @@ pub(super) struct FrontendSettings {
     pub softens: bool,
     pub edge_budget: Option<Rate>,
     pub edge_request_limit: Option<u32>,
-    pub permit_key: crate::edge::PermitKey,
+    pub permit_key: crate::edge::DatedPermitKey,
     /// Only for a tracker with a key, since an edge believes it about every stream of the server.
     pub hls: Option<HlsTerms>,
 }

@@ -7,7 +7,7 @@ use crate::PeerKey;
 use crate::wire::Ciphertext;
 
 /// Raised whenever anything that crosses the control connection changes its layout.
-pub(super) const CONTROL_VERSION: u8 = 8;
+pub(super) const CONTROL_VERSION: u8 = 9;
 
 /// Why an origin will not have a tracker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

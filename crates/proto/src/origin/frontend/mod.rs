@@ -106,14 +106,14 @@ impl Frontend {
         self.edge.permit_key = crate::edge::PermitKey::of(key);
     }
 
-    pub fn settings(&self) -> FrontendSettings {
+    pub fn settings(&self, unix_s: u64) -> FrontendSettings {
         FrontendSettings {
             max_delay: self.edge.max_delay,
             has_partner: self.has_partner,
             softens: self.edge.softens(),
             edge_budget: self.edge.budget,
             edge_request_limit: self.edge.request_limit,
-            permit_key: self.edge.permit_key,
+            permit_key: self.edge.permit_key.dated(unix_s),
             hls: self.hls_terms.clone(),
         }
     }
@@ -125,7 +125,8 @@ impl Frontend {
     pub fn follow_settings(&mut self, settings: FrontendSettings) {
         (self.edge.max_delay, self.has_partner) = (settings.max_delay, settings.has_partner);
         self.edge.set_softens(settings.softens);
-        (self.hls_terms, self.edge.permit_key) = (settings.hls, settings.permit_key);
+        self.hls_terms = settings.hls;
+        self.edge.permit_key = crate::edge::PermitKey::Dated(settings.permit_key);
         // An origin that has just begun to broadcast has yet to hear the edge's limit.
         let known = self.edge.request_limit.filter(|_| self.edge.budget == settings.edge_budget);
         self.set_edge_budget(settings.edge_budget);
