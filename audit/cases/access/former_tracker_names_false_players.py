@@ -8,7 +8,7 @@ import re
 import ssl
 import time
 
-from _kit import BINARY, BOX, WITH_EDGE, ask, failed, origin, run, sh, spawn, until, verdict
+from _kit import BINARY, BOX, EDGE, WITH_EDGE, ask, failed, nginx, origin, run, sh, spawn, until, verdict
 
 TRACKER, OWN_NAME, MASTER = "11.1.1.1:7350", "origin.swarmcast.invalid", "/hls/master.m3u8"
 origin("match", "red", f"{WITH_EDGE} --tracker {TRACKER}", 60)
@@ -37,6 +37,11 @@ def leases(password, certificate=None):
 
 if not until(lambda: leases(known, edges), 30) or leases("0" * 32, edges):
     failed("the tracker does not go by the password")
+with open(BOX.path("telling.conf"), "w") as file:
+    file.write(site.replace("server_tokens off;", "server_tokens off; add_header Asked $upstream_addr always;"))
+nginx("telling.conf")
+if not until(lambda: ask(EDGE, MASTER, "11.5.0.2")[1].get("Asked") == TRACKER, 20):
+    failed("the tracker does not answer nginx itself")
 if run("tracker-key", "--data", "match", "--withdraw", BOX.read("stolen").split()[1]).returncode:
     failed("the key was not withdrawn")
 time.sleep(5)

@@ -283,15 +283,18 @@ fn a_trackers_permits_work_by_a_clock_that_is_half_a_day_out_and_not_two_days_la
 
 #[test]
 fn beyond_their_first_visits_all_addresses_together_have_one_limit_on_the_page() {
-    // Ten minutes of the larger budget pay for 4,460. A smaller one allows an office's 4,000. Each address has 25.
-    for (budget, shared) in [("20Mbit", 4_460), ("2Mbit", 4_000)] {
+    // Ten minutes of the larger budget pay for 4,464. A smaller one allows an office's 4,000. Each address has 25.
+    for (budget, shared) in [("20Mbit", 4_464), ("2Mbit", 4_000)] {
         let (rig, edge) = (Rig::new(), Rig::new());
         let _origin = rig.origin(&FLAGS.replace("1Gbit", budget));
         wait_until("it takes HTTP", || TcpStream::connect(address(&rig)).is_ok());
         let _nginx = lone_edge(&rig, &edge);
         let passes = |from| is_let_through(&edge, "/swarmcast.wasm", from, "*/*");
+        let began = std::time::Instant::now();
         let passed = (0..5_000).filter(|nth| passes(nth % 4)).count();
-        assert!((shared + 94..shared + 109).contains(&passed), "{passed}");
+        // The larger one refills by seven a minute.
+        let refilled = began.elapsed().as_secs() as usize * 7 / 60;
+        assert!((shared + 94..shared + 109 + refilled).contains(&passed), "{passed}");
         assert!((0..10).all(|_| passes(4)));
     }
 }
