@@ -297,8 +297,8 @@ impl<'w> Orchestrator<'w> {
             }
             Change::Leave => Operation::Leave,
             Change::Crash | Change::CrashOrigin(_) => Operation::Crash,
-            Change::Pause => Operation::Pause,
-            Change::Resume => {
+            Change::Pause | Change::Stall => Operation::Pause,
+            Change::Resume | Change::Unstall => {
                 state.resumed = now;
                 Operation::Resume
             }
@@ -321,7 +321,9 @@ impl<'w> Orchestrator<'w> {
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
             Change::Resume | Change::Restore | Change::Rejoin => ViewerObservation::Back,
-            Change::Throttle(_) | Change::CrashOrigin(_) => return,
+            Change::Stall | Change::Unstall | Change::Throttle(_) | Change::CrashOrigin(_) => {
+                return;
+            }
         };
         session.seen.push(Stamped::new(now, seen));
     }

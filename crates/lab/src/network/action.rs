@@ -31,6 +31,10 @@ pub enum Change {
     Pause,
     /// It runs again.
     Resume,
+    /// Its machine gives it no processor. Unlike a pause, that excuses nothing in the figures.
+    Stall,
+    /// The stall is over. It always is before the host is paused or ends.
+    Unstall,
     /// Its link is cut.
     Cut,
     /// Its link is restored.

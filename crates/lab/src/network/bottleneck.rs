@@ -52,6 +52,12 @@ impl Bottleneck {
         self.queue.set_rate(rate);
     }
 
+    /// See [`Queue::set_limit`].
+    pub fn set_limit(&mut self, now: Instant, limit: Option<(Rate, TimeDelta)>) {
+        self.advance(now);
+        self.queue.set_limit(limit);
+    }
+
     /// Queues a packet, unless there is no room for it.
     #[inline]
     pub fn offer(&mut self, now: Instant, ip_len: usize) -> Option<Departure> {

@@ -6,6 +6,8 @@ use super::{Rng, RngStream};
 use crate::scenario::{Nat, Scenario};
 
 const TRACKER_LINK: Rate = Rate::kbps(100_000);
+/// It holds packets only while a fault throttles the origin's uplink.
+const ORIGIN_BUFFER: TimeDelta = TimeDelta::millis(300);
 const TRACKER_BUFFER: TimeDelta = TimeDelta::millis(50);
 
 /// Its multiples fall evenly, and not in step with any other share.
@@ -74,7 +76,7 @@ pub struct Host {
 }
 
 pub(super) fn draw_all(scenario: &Scenario) -> Vec<Host> {
-    let origin = server(HostKind::Origin, scenario.origin.region);
+    let origin = Host { buffer: ORIGIN_BUFFER, ..server(HostKind::Origin, scenario.origin.region) };
     // Trackers go round the regions, starting at the origin's.
     let trackers = (0..scenario.origin.trackers).map(|tracker| {
         server(HostKind::Tracker, (origin.region + tracker) % scenario.network.regions.len())

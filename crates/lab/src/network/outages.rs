@@ -31,6 +31,7 @@ struct State {
     /// How its program ended, unless it is running.
     ended: Option<Change>,
     is_paused: bool,
+    is_stalled: bool,
     is_cut: bool,
     isolations: u32,
     throttle: f64,
@@ -41,6 +42,7 @@ impl State {
         starts: 0,
         ended: Some(Change::Crash),
         is_paused: false,
+        is_stalled: false,
         is_cut: false,
         isolations: 0,
         throttle: 1.0,
@@ -52,6 +54,7 @@ impl State {
             Change::Start => *self = Self { starts: self.starts + 1, ..fresh },
             Change::Leave | Change::Crash | Change::CrashOrigin(_) => self.ended = Some(change),
             Change::Pause | Change::Resume => self.is_paused = change == Change::Pause,
+            Change::Stall | Change::Unstall => self.is_stalled = change == Change::Stall,
             Change::Cut | Change::Restore => self.is_cut = change == Change::Cut,
             Change::Isolate => self.isolations += 1,
             Change::Rejoin => self.isolations -= 1,
@@ -62,6 +65,11 @@ impl State {
     /// What has to be done to get from here to `goal`. `death` ends a program that was superseded.
     fn changes_to(mut self, goal: Self, death: Change) -> Vec<Change> {
         let mut changes = Vec::new();
+        let stalls = goal.is_stalled && !goal.is_paused && goal.ended.is_none();
+        if self.is_stalled && !(stalls && goal.starts == self.starts) {
+            changes.push(Change::Unstall);
+            self.is_stalled = false;
+        }
         if self.ended.is_none() && (goal.ended.is_some() || goal.starts != self.starts) {
             changes.push(goal.ended.unwrap_or(death));
             self.ended = Some(death);
@@ -82,6 +90,7 @@ impl State {
         step(self.isolations, goal.isolations, Change::Isolate, Change::Rejoin);
         step(self.is_cut.into(), goal.is_cut.into(), Change::Cut, Change::Restore);
         step(self.is_paused.into(), goal.is_paused.into(), Change::Pause, Change::Resume);
+        step(self.is_stalled.into(), stalls.into(), Change::Stall, Change::Unstall);
         changes
     }
 }

@@ -93,6 +93,12 @@ impl Queue {
         self.ns_per_byte = pace(rate);
     }
 
+    /// Gives it another rate and buffer, or no limit at all, for packets that are queued from now on.
+    pub fn set_limit(&mut self, limit: Option<(Rate, TimeDelta)>) {
+        let new = limit.map_or_else(Self::unlimited, |(rate, buffer)| Self::new(rate, buffer));
+        (self.buffer_ns, self.ns_per_byte) = (new.buffer_ns, new.ns_per_byte);
+    }
+
     /// Queues a packet, unless there is no room for it.
     #[inline]
     pub fn offer(&mut self, now: Instant, ip_len: usize) -> Option<Departure> {

@@ -248,3 +248,32 @@ fn overlapping_pauses_of_the_origin_are_one_and_outlast_its_restart() {
         [(0, start), (20, pause), (27, crash), (28, start), (28, pause), (32, Change::Resume)];
     assert!(origins.map(|it| (it.at, it.change)).eq(expected.map(|(s, change)| (at_s(s), change))));
 }
+
+#[test]
+fn stalls_steal_their_share_of_the_time_and_end_before_any_other_fault() {
+    let faults = "{ kind = 'stall', server = 'origin', stolen = 0.3, during_s = [0, 50], \
+           back_after_s = [0.01, 0.04] },\
+         { kind = 'stall', share = 0.01, stolen = 0.9, during_s = [0, 50], back_after_s = [1, 2] },\
+         { kind = 'pause', share = 1, during_s = [20, 30], back_after_s = [1, 2] },\
+         { kind = 'crash', share = 1, during_s = [35, 45], back_after_s = [1, 2] }";
+    let (mut stalled, mut stolen) = (std::collections::BTreeMap::new(), TimeDelta::ZERO);
+    for Action { at, host, change } in actions(&world(HOMES, faults)) {
+        match (change, stalled.remove(&host)) {
+            (Change::Stall, None) => _ = stalled.insert(host, at),
+            (Change::Unstall, Some(since)) if host == HostId::ORIGIN => stolen += at - since,
+            (_, since) => assert_eq!(since.is_some(), change == Change::Unstall, "{change:?}"),
+        }
+    }
+    assert!(stalled.is_empty());
+    assert!((14.0..16.0).contains(&stolen.as_secs_f64()), "{stolen:?}");
+}
+
+#[test]
+fn the_origins_uplink_comes_back_though_it_has_restarted_meanwhile() {
+    let faults = "{ kind = 'origin_throttle', during_s = [20, 20], factor = 0.5, back_after_s = [20, 20] },\
+         { kind = 'origin_crash', during_s = [27, 27], back_after_s = [1, 1] }";
+    let changes = actions(&world(HOMES, faults)).into_iter().map(|it| (it.at, it.host, it.change));
+    let throttles = changes.filter(|(.., change)| matches!(change, Change::Throttle(_)));
+    let expected = [(20, 0.5), (40, 1.0)];
+    assert!(throttles.eq(expected.map(|(s, it)| (at_s(s), HostId::ORIGIN, Change::Throttle(it)))));
+}

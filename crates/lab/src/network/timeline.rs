@@ -6,7 +6,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::victims::{Candidates, LOOKBACK, TrafficCounters, share_of};
 use super::{Action, Change, HostId, Rng, RngStream, World};
-use crate::scenario::{Disk, FaultKind, Pick, Quota, ViewerFault};
+use crate::scenario::{Disk, FaultKind, Nodes, Pick, Quota, Servers, Victims, ViewerFault};
 
 /// A victim that another fault has down when its moment comes is tried this often until it is back.
 const RETRY: TimeDelta = TimeDelta::secs(1);
@@ -39,6 +39,14 @@ enum Step {
     },
     /// An `origin_pause` begins or ends.
     OriginPause,
+    Stall {
+        fault: usize,
+        host: HostId,
+    },
+    Unstall {
+        fault: usize,
+        host: HostId,
+    },
 }
 
 #[derive(Clone, Debug, Default)]
@@ -48,6 +56,8 @@ struct Condition {
     /// Pauses, cuts and partitions in force.
     suspensions: u32,
     throttles: Vec<f64>,
+    /// The fault whose stall is in force.
+    stalled_by: Option<usize>,
 }
 
 impl Condition {
@@ -102,7 +112,9 @@ impl<'w> Timeline<'w> {
             timeline.plan(at, Step::OriginPause);
         }
         for (fault, entry) in scenario.faults.iter().enumerate() {
-            if let FaultKind::Viewers { victims, .. } = &entry.kind {
+            if let FaultKind::Viewers { victims, .. }
+            | FaultKind::Stall { nodes: Nodes::Viewers(victims), .. } = &entry.kind
+            {
                 timeline.candidates.insert(fault, Candidates::new(world, victims));
                 if victims.pick == Pick::TopUploaders {
                     timeline.plan(entry.during.low - LOOKBACK, Step::Mark { fault });
@@ -149,6 +161,13 @@ impl<'w> Timeline<'w> {
                 _ => self.plan(now + RETRY, step),
             },
             Step::Recover { effect, host } => self.recover(now, effect, host),
+            Step::Stall { fault, host } => self.stall(now, fault, host),
+            Step::Unstall { fault, host } => {
+                if self.conditions[host.index()].stalled_by == Some(fault) {
+                    self.act(now, host, Change::Unstall);
+                }
+                self.plan_stall(now, fault, host);
+            }
             Step::OriginPause => self.pause_or_resume_origin(now),
             Step::Partition { index, change } => {
                 self.partitions.retain(|other| *other != index);
@@ -161,14 +180,22 @@ impl<'w> Timeline<'w> {
     }
 
     fn act(&mut self, at: Instant, host: HostId, change: Change) {
+        let stops = matches!(
+            change,
+            Change::Pause | Change::Leave | Change::Crash | Change::CrashOrigin(_)
+        );
+        if stops && self.conditions[host.index()].stalled_by.is_some() {
+            self.act(at, host, Change::Unstall);
+        }
         let condition = &mut self.conditions[host.index()];
         match change {
             Change::Start => condition.running = true,
             Change::Leave | Change::Crash => condition.running = false,
-            Change::CrashOrigin(_) => *condition = Condition::default(),
+            Change::CrashOrigin(_) => (condition.running, condition.suspensions) = (false, 0),
             Change::Pause | Change::Cut | Change::Isolate => condition.suspensions += 1,
             Change::Resume | Change::Restore | Change::Rejoin => condition.suspensions -= 1,
-            Change::Throttle(_) => {}
+            Change::Unstall => condition.stalled_by = None,
+            Change::Stall | Change::Throttle(_) => {}
         }
         self.ready.push_back(Action { at, host, change });
     }
@@ -218,6 +245,28 @@ impl<'w> Timeline<'w> {
                     self.plan(at, Step::Hit { fault, effect, host });
                 }
             }
+            FaultKind::Stall { nodes, .. } => {
+                let hosts = match nodes {
+                    Nodes::Viewers(Victims { quota: Quota::Share(share), .. }) => {
+                        // Those who have yet to join have busy machines too.
+                        self.candidates[&fault].choose(
+                            now,
+                            share,
+                            |_| true,
+                            counters,
+                            &mut self.rng[fault],
+                        )
+                    }
+                    Nodes::Viewers(_) => unreachable!("the scenario was checked"),
+                    Nodes::Servers(Servers::Origin) => vec![HostId::ORIGIN],
+                    Nodes::Servers(Servers::Standby) => Vec::from_iter(self.world.standby()),
+                    Nodes::Servers(Servers::Trackers) => self.world.trackers().collect(),
+                };
+                hosts.into_iter().for_each(|host| self.plan_stall(now, fault, host));
+            }
+            FaultKind::OriginThrottle { factor } => {
+                self.hit(now, fault, ViewerFault::Throttle { factor }, HostId::ORIGIN);
+            }
             FaultKind::OriginCrash { disk } => {
                 self.crash_server(now, fault, HostId::ORIGIN, Change::CrashOrigin(disk));
             }
@@ -239,6 +288,29 @@ impl<'w> Timeline<'w> {
             // The world has drawn their times already.
             FaultKind::Partition { .. } | FaultKind::Hiccup { .. } | FaultKind::OriginPause => {}
         }
+    }
+
+    /// The gaps between stalls are exponential, with the mean that steals the fault's share of the time.
+    fn plan_stall(&mut self, now: Instant, fault: usize, host: HostId) {
+        let entry = self.world.scenario.faults[fault];
+        if let (FaultKind::Stall { stolen, .. }, Some(lengths)) = (entry.kind, entry.back_after) {
+            let mean_length_s = (lengths.low + lengths.high).as_secs_f64() / 2.0;
+            let at = now + self.rng[fault].wait(mean_length_s * (1.0 - stolen) / stolen);
+            if at <= entry.during.high {
+                self.plan(at, Step::Stall { fault, host });
+            }
+        }
+    }
+
+    fn stall(&mut self, now: Instant, fault: usize, host: HostId) {
+        let condition = &mut self.conditions[host.index()];
+        if condition.is_connected() && condition.stalled_by.is_none() {
+            condition.stalled_by = Some(fault);
+            self.act(now, host, Change::Stall);
+        }
+        let lengths = self.world.scenario.faults[fault].back_after;
+        let at = now + self.rng[fault].span(lengths.expect("the scenario was checked"));
+        self.plan(at, Step::Unstall { fault, host });
     }
 
     fn crash_server(&mut self, now: Instant, fault: usize, host: HostId, change: Change) {

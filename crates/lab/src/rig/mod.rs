@@ -73,6 +73,11 @@ fn unsupported_key(scenario: &Scenario) -> Option<&'static str> {
             "behaviour",
             any_group(|it| !matches!(it.behaviour, Behaviour::Honest | Behaviour::Freeload)),
         ),
+        ("stall", scenario.faults.iter().any(|it| matches!(it.kind, FaultKind::Stall { .. }))),
+        (
+            "origin_throttle",
+            scenario.faults.iter().any(|it| matches!(it.kind, FaultKind::OriginThrottle { .. })),
+        ),
         ("pick", scenario.faults.iter().any(|fault| is_aimed(fault.kind))),
         (
             "origin_crash",

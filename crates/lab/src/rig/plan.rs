@@ -64,7 +64,7 @@ fn name(change: Change) -> Option<&'static str> {
         Change::Resume => "resume",
         Change::Cut | Change::Isolate => "cut",
         Change::Restore | Change::Rejoin => "restore",
-        Change::Throttle(_) => return None,
+        Change::Stall | Change::Unstall | Change::Throttle(_) => return None,
     })
 }
 

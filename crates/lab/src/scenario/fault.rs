@@ -10,7 +10,7 @@ use super::Between;
 pub struct Fault {
     /// What happens, and to whom.
     pub kind: FaultKind,
-    /// Viewers are hit throughout this window; everything else when it opens.
+    /// Viewers are hit, and nodes stall, throughout this window; everything else when it opens.
     pub during: Between<Instant>,
     /// How long it lasts; for good if `None`.
     pub back_after: Option<Between<TimeDelta>>,
@@ -25,6 +25,18 @@ pub enum FaultKind {
         effect: ViewerFault,
         /// Which ones.
         victims: Victims,
+    },
+    /// Each of some nodes is frozen again and again throughout the window, for `back_after` at a time.
+    Stall {
+        /// Which ones.
+        nodes: Nodes,
+        /// The share of the time for which each is frozen.
+        stolen: f64,
+    },
+    /// The origin's uplink shrinks, and its cap stays as it was.
+    OriginThrottle {
+        /// What the uplink carries, as a multiple of the cap.
+        factor: f64,
     },
     /// A region is cut from the others.
     Partition {
@@ -52,6 +64,27 @@ pub enum FaultKind {
         /// The share of them that does.
         share: f64,
     },
+}
+
+/// Whom a stall hits.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Nodes {
+    /// A share of the viewers, at random.
+    Viewers(Victims),
+    /// All servers of one kind.
+    Servers(Servers),
+}
+
+/// A kind of server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Servers {
+    /// The first origin.
+    Origin,
+    /// The second.
+    Standby,
+    /// The separate trackers.
+    Trackers,
 }
 
 /// What happens to a viewer.

@@ -13,7 +13,7 @@ mod traces;
 use std::sync::Arc;
 
 pub use expectation::{Bound, Expectation};
-pub use fault::{Disk, Fault, FaultKind, Pick, Quota, Victims, ViewerFault};
+pub use fault::{Disk, Fault, FaultKind, Nodes, Pick, Quota, Servers, Victims, ViewerFault};
 pub use machine_faults::{MachineFault, MachineFaultKind, MachineFaults};
 pub use parse::ScenarioError;
 pub use rates::Rates;

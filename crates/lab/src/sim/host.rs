@@ -254,8 +254,10 @@ impl<'w> SimHost<'w> {
                 self.stop(now, Some(change), context);
                 self.link.set_cut(false);
             }
-            Change::Pause => (self.unread, self.timer) = (Some(Vec::new()), Instant::NEVER),
-            Change::Resume => {
+            Change::Pause | Change::Stall => {
+                (self.unread, self.timer) = (Some(Vec::new()), Instant::NEVER)
+            }
+            Change::Resume | Change::Unstall => {
                 for (from, mut datagram) in self.unread.take().unwrap_or_default() {
                     self.take_in(now, from, &mut datagram, context);
                 }

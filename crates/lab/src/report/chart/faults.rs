@@ -3,7 +3,7 @@
 use plotters::prelude::*;
 
 use super::{Drawn, FAULT_COLOUR, FONT, frame, picture, seconds};
-use crate::scenario::{Fault, FaultKind, Pick, Quota, Scenario, ViewerFault};
+use crate::scenario::{Fault, FaultKind, Nodes, Pick, Quota, Scenario, ViewerFault};
 
 /// A bar for each fault's window, paler while its victims may still be away.
 pub fn draw(scenario: &Scenario) -> Drawn<String> {
@@ -62,6 +62,14 @@ fn describe(fault: &Fault, scenario: &Scenario) -> String {
                 place.unwrap_or_default()
             )
         }
+        FaultKind::Stall { nodes, stolen } => {
+            let nodes = match nodes {
+                Nodes::Viewers(_) => "viewers".to_owned(),
+                Nodes::Servers(servers) => format!("{servers:?}").to_lowercase(),
+            };
+            format!("stalls: {} of the time, {nodes}", percent(stolen))
+        }
+        FaultKind::OriginThrottle { factor } => format!("origin throttle to {}", percent(factor)),
         FaultKind::Partition { region: index } => format!("partition: {}", region(index)),
         FaultKind::OriginCrash { disk } => format!("origin crash: {disk:?} disk").to_lowercase(),
         FaultKind::OriginLost => "origin lost".to_owned(),

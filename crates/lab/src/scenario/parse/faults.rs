@@ -1,12 +1,15 @@
 //! The `[[faults]]` tables.
 
 use serde::Deserialize;
+use swarmcast_proto::TimeDelta;
 use toml::Spanned;
 
 use super::error::{Checked, reject, require};
 use super::number::{Number, Range, Seconds, Share};
 use super::{Name, group_names, index_of, window};
-use crate::scenario::{Disk, Fault, FaultKind, Pick, Quota, Scenario, Victims, ViewerFault};
+use crate::scenario::{
+    Disk, Fault, FaultKind, Nodes, Pick, Quota, Scenario, Servers, Victims, ViewerFault,
+};
 
 /// One struct has every kind's keys, because serde loses track of lines inside a tagged enum.
 #[derive(Deserialize)]
@@ -22,6 +25,8 @@ pub struct FaultTable {
     region: Option<Name>,
     factor: Option<Spanned<Number<0, 1_000>>>,
     disk: Option<Spanned<Disk>>,
+    stolen: Option<Spanned<Share>>,
+    server: Option<Spanned<Servers>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]
@@ -32,6 +37,8 @@ enum Kind {
     Pause,
     Cut,
     Throttle,
+    Stall,
+    OriginThrottle,
     Partition,
     Hiccup,
     OriginCrash,
@@ -56,6 +63,10 @@ pub fn check(table: &Spanned<FaultTable>, scenario: &Scenario) -> Checked<Fault>
         Kind::Throttle => viewers(ViewerFault::Throttle {
             factor: require(table, "factor", &keys.factor)?.get_ref().0,
         })?,
+        Kind::Stall => stall(table, region, scenario)?,
+        Kind::OriginThrottle => FaultKind::OriginThrottle {
+            factor: require(table, "factor", &keys.factor)?.get_ref().0,
+        },
         Kind::Partition => FaultKind::Partition { region: *require(table, "region", &region)? },
         Kind::Hiccup => FaultKind::Hiccup { region },
         Kind::OriginCrash => FaultKind::OriginCrash {
@@ -93,14 +104,46 @@ impl FaultTable {
         let kind = *self.kind.get_ref();
         let hits_viewers =
             matches!(kind, Kind::Leave | Kind::Crash | Kind::Pause | Kind::Cut | Kind::Throttle);
-        only_if(hits_viewers || kind == Kind::TrackerCrash, &self.share)?;
+        let has_victims = hits_viewers || (kind == Kind::Stall && self.server.is_none());
+        only_if(has_victims || kind == Kind::TrackerCrash, &self.share)?;
         only_if(hits_viewers, &self.rate_per_min)?;
         only_if(hits_viewers, &self.pick)?;
-        only_if(hits_viewers, &self.group)?;
-        only_if(hits_viewers || matches!(kind, Kind::Partition | Kind::Hiccup), &self.region)?;
-        only_if(kind == Kind::Throttle, &self.factor)?;
+        only_if(has_victims, &self.group)?;
+        only_if(has_victims || matches!(kind, Kind::Partition | Kind::Hiccup), &self.region)?;
+        only_if(matches!(kind, Kind::Throttle | Kind::OriginThrottle), &self.factor)?;
+        only_if(kind == Kind::Stall, &self.stolen)?;
+        only_if(kind == Kind::Stall, &self.server)?;
         only_if(kind == Kind::OriginCrash, &self.disk)
     }
+}
+
+fn stall(
+    table: &Spanned<FaultTable>,
+    region: Option<usize>,
+    scenario: &Scenario,
+) -> Checked<FaultKind> {
+    let keys = table.get_ref();
+    let lengths = require(table, "back_after_s", &keys.back_after_s)?.map(Number::secs);
+    if lengths.low < TimeDelta::millis(1) {
+        return reject(&keys.kind, "needs a `back_after_s` of 0.001 or more");
+    }
+    let stolen = require(table, "stolen", &keys.stolen)?;
+    if stolen.get_ref().0 == 0.0 {
+        return reject(stolen, "must be more than 0");
+    }
+    let nodes = match &keys.server {
+        None => Nodes::Viewers(victims(table, region, scenario)?),
+        Some(server) => match *server.get_ref() {
+            Servers::Standby if !scenario.origin.standby => {
+                return reject(server, "needs `origin.standby`");
+            }
+            Servers::Trackers if scenario.origin.trackers == 0 => {
+                return reject(server, "needs separate trackers, but `origin.trackers` is 0");
+            }
+            servers => Nodes::Servers(servers),
+        },
+    };
+    Ok(FaultKind::Stall { nodes, stolen: stolen.get_ref().0 })
 }
 
 fn victims(
