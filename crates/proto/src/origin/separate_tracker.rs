@@ -43,6 +43,8 @@ const PLAYERS_PATIENCE: TimeDelta = TimeDelta::secs(3);
 struct Run {
     epoch: Epoch,
     offers: [Option<(Rendition, OriginOffer)>; MAX_RENDITIONS],
+    /// It has made one of those. Until then they are the last run's, whose swarms are still there.
+    has_offered: bool,
     children: KnownChildren,
     last_manifests: Vec<Manifest>,
     /// The last [`Orders::lowered_room`] that was obeyed.
@@ -312,6 +314,9 @@ impl SeparateTracker {
 
     /// Counts the origin's latest offers, and tells it whom to seed and how each swarm stands.
     fn plan_seeding(&mut self, now: Instant, renditions: u8) {
+        if self.run.has_offered {
+            self.frontend.keep_renditions(renditions);
+        }
         let swarms = self.frontend.audience(renditions).swarms;
         for (rendition, offer) in self.run.offers.into_iter().flatten() {
             let children = self.run.children.of_rendition(now, rendition.id);
@@ -393,6 +398,9 @@ impl SeparateTracker {
         match message {
             ToTracker::Refused(_) => self.followed = None,
             ToTracker::Offer(rendition, offer) => {
+                if !std::mem::replace(&mut self.run.has_offered, true) {
+                    self.run.offers = Default::default();
+                }
                 self.run.offers[usize::from(rendition.id)] = Some((rendition, offer));
             }
             ToTracker::Child(child) => {

@@ -515,6 +515,11 @@ impl Frontend {
         }
     }
 
+    /// At a separate tracker: the origin's present run has only the first `count` renditions.
+    pub fn keep_renditions(&mut self, count: u8) {
+        self.tracker.keep_renditions(count);
+    }
+
     /// Counts the stream's offer to one swarm, and says whom it is to seed.
     pub fn plan(&mut self, now: Instant, offer: SeedOffer) -> SeedPlan {
         let SeedOffer { rendition, offer, mut children } = offer;
