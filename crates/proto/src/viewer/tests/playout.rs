@@ -448,3 +448,20 @@ fn so_it_is_when_a_stray_keyframe_has_come_in_the_last_seconds_of_that_run() {
     assert!(first.seq == fresh && wait < TimeDelta::secs(5), "{wait:?}");
     cinema.skips();
 }
+
+#[test]
+fn our_own_stalls_do_not_add_to_the_delay() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(60);
+    let delay = |cinema: &Cinema| {
+        let (at, id) = cinema.plays().last().unwrap();
+        at - cinema.ingested(id.seq)
+    };
+    let (before, stall) = (delay(&cinema), TimeDelta::millis(300));
+    for _ in 0..100 {
+        cinema.now += stall;
+        cinema.run(TimeDelta::millis(730), |_| Some(LAG));
+    }
+    assert_eq!(cinema.skips(), []);
+    assert!(delay(&cinema) <= before + stall, "{before:?} became {:?}", delay(&cinema));
+}
