@@ -7,6 +7,10 @@ use super::downlink::DownlinkSample;
 use crate::params::DownlinkParams;
 use crate::{Instant, Rate, TimeDelta};
 
+/// A newcomer's line is sampled for longer than this before it is given up. Its first packets come from
+/// parents that are all starting at once, and can look like a full line. See journal 7703.
+const LEAST_EVIDENCE: TimeDelta = TimeDelta::secs(1);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum BreakerState {
     /// The viewer watches as usual.
@@ -26,6 +30,8 @@ pub(crate) struct CircuitBreaker {
     wait: TimeDelta,
     /// Since it last opened, the line has carried the whole stream for long enough to clear the backlog.
     is_proven: bool,
+    /// The duration of all samples so far.
+    sampled: TimeDelta,
 }
 
 impl CircuitBreaker {
@@ -33,7 +39,14 @@ impl CircuitBreaker {
         // A newcomer has no video in hand to ride out a shortfall with.
         let (backlog, wait) =
             (params.breaker_backlog - params.trial_backlog, params.breaker_min_wait);
-        Self { params, state: BreakerState::Closed, backlog, wait, is_proven: false }
+        Self {
+            params,
+            state: BreakerState::Closed,
+            backlog,
+            wait,
+            is_proven: false,
+            sampled: TimeDelta::ZERO,
+        }
     }
 
     pub fn state(&self) -> BreakerState {
@@ -59,6 +72,7 @@ impl CircuitBreaker {
         if matches!(self.state, BreakerState::Open { until } if now >= until) {
             self.state = BreakerState::HalfOpen;
         }
+        self.sampled += sample.duration;
         let limit = self.params.breaker_backlog;
         // Data that parents fail to send adds no backlog, and only the whole stream removes any.
         let needed = bitrate.scaled(self.params.headroom);
@@ -73,7 +87,7 @@ impl CircuitBreaker {
 
         self.state = match self.state {
             BreakerState::Open { .. } => return None,
-            _ if sample.is_saturated && self.backlog == limit => {
+            _ if sample.is_saturated && self.backlog == limit && self.sampled > LEAST_EVIDENCE => {
                 (self.backlog, self.is_proven) = (limit - self.params.trial_backlog, false);
                 let until = now + self.wait;
                 self.wait = (self.wait * 2).min(self.params.breaker_max_wait);
@@ -94,7 +108,6 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic = "known issue"]
     fn a_newcomers_line_is_not_judged_by_its_first_second() {
         let (mut breaker, trickle) =
             (CircuitBreaker::new(&DownlinkParams::DEFAULT), Rate::kbps(500));
@@ -108,7 +121,8 @@ mod tests {
         let opened = (1..=10).find(|&nth| {
             breaker.on_sample(Instant::ZERO + duration * nth, sample, Rate::kbps(6_000)).is_some()
         });
-        assert!(opened.is_none_or(|tenths| tenths >= 2), "{opened:?}");
-        assert!(opened.is_none(), "known issue: it gives up after {opened:?} tenths");
+        assert!(opened.is_none(), "it gives up after {opened:?} tenths");
+        let state = breaker.on_sample(Instant::ZERO + duration * 11, sample, Rate::kbps(6_000));
+        assert!(matches!(state, Some(BreakerState::Open { .. })), "{state:?}");
     }
 }
