@@ -17,13 +17,16 @@ const MARGIN: TimeDelta = TimeDelta::secs(3);
 const MOST_SERVERS: i64 = 4;
 /// No more than this many are told unasked. The rest hear when they next call.
 const MOST_WAITERS: usize = 2_048;
+/// So are this many of those who were let in. One may have left since, or be stalled, and would call too late.
+const MOST_MEMBERS: usize = 256;
 /// Each is told this often, against loss.
 const NOTICES: u8 = 3;
 /// That comes to about 300 kbit/s.
 const NOTICES_PER_TICK: usize = 20;
 
-/// One who has been turned away.
+/// One who has lately been answered.
 struct Waiter {
+    was_turned_away: bool,
     token: u64,
     rendition: u8,
     /// By then it will have called again, if it is still there.
@@ -48,7 +51,8 @@ impl Ending {
 
     /// Whether all who were turned away before the end have had their chance to hear of it.
     pub fn has_told_all(&self, now: Instant) -> bool {
-        now >= self.all_told && self.waiters.is_empty()
+        let is_owed = |it: &Waiter| it.was_turned_away || !self.manifests.is_empty();
+        now >= self.all_told && !self.waiters.values().any(is_owed)
     }
 
     /// Notes a `reply` that is being sent. Nobody who comes after the end can keep the origin waiting.
@@ -64,17 +68,30 @@ impl Ending {
             TrackerMessage::PeerResponse(it)
                 if matches!(it.decision, Queued(_) | Full | NoPath | Shed) =>
             {
-                it.retry_after.min(LONGEST_WAIT)
+                Some(it.retry_after.min(LONGEST_WAIT))
             }
-            TrackerMessage::EdgeResponse(it) if it.decision == EdgeDecision::Full => LEASE_SILENCE,
+            TrackerMessage::EdgeResponse(it) if it.decision == EdgeDecision::Full => {
+                Some(LEASE_SILENCE)
+            }
+            TrackerMessage::PeerResponse(_) | TrackerMessage::EdgeResponse(_) => None,
             _ => return,
         };
-        self.all_told = self.all_told.max(now + wait + MARGIN);
+        let (most, expires) = match wait {
+            Some(wait) => {
+                self.all_told = self.all_told.max(now + wait + MARGIN);
+                (MOST_WAITERS + MOST_MEMBERS, now + (wait + MARGIN) * MOST_SERVERS)
+            }
+            None => (MOST_MEMBERS, now + LONGEST_WAIT * 2),
+        };
         self.sweep(now);
-        if self.waiters.len() < MOST_WAITERS || self.waiters.contains_key(&to) {
+        if self.waiters.len() < most || self.waiters.contains_key(&to) {
             let RequestHeader { token, rendition, .. } = *asked;
-            let expires = now + (wait + MARGIN) * MOST_SERVERS;
-            self.waiters.insert(to, Waiter { token, rendition, expires, told: 0 });
+            // One that is queued for the swarm may be answered about a lease too.
+            let last = self.waiters.get(&to);
+            let was_turned_away =
+                wait.is_some() || last.is_some_and(|it| it.was_turned_away && now < self.all_told);
+            let expires = last.map_or(expires, |it| expires.max(it.expires));
+            self.waiters.insert(to, Waiter { was_turned_away, token, rendition, expires, told: 0 });
         }
     }
 

@@ -221,3 +221,30 @@ fn a_restarted_origin_whose_partner_is_lost_signs_the_end_only_on_the_operators_
     swarm.run(MAX_DELAY);
     assert_eq!(ended(&swarm), 3);
 }
+
+/// Some of them are playing, some are queued, and one has just left the swarm, for want of parents.
+#[test]
+fn viewers_whose_machines_stall_until_the_origin_has_gone_end_too() {
+    for before_ms in [None, Some(0), Some(3_000)] {
+        let mut swarm = Swarm::playing(0);
+        for _ in 0..8 {
+            let viewer = swarm.join();
+            swarm.viewer(viewer).set_max_upload(Some(Rate::ZERO));
+            swarm.run(TimeDelta::secs(1));
+        }
+        let stall = |swarm: &mut Swarm, is_stalled| {
+            swarm.audience.clone().into_iter().for_each(|it| swarm.host(it).paused = is_stalled);
+        };
+        let before = TimeDelta::millis(before_ms.unwrap_or(0));
+        swarm.run(TimeDelta::secs(17) - before);
+        stall(&mut swarm, before_ms.is_some());
+        swarm.run(before);
+        finish(&mut swarm, ORIGIN);
+        swarm.run(TimeDelta::secs(1));
+        stall(&mut swarm, true);
+        run_to_the_end(&mut swarm);
+        stall(&mut swarm, false);
+        swarm.run(TimeDelta::secs(2));
+        assert_eq!(ended(&swarm), 8, "{before_ms:?}");
+    }
+}
