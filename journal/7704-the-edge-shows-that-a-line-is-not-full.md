@@ -8,6 +8,8 @@
 
 **What it costs.** Up to four more requests in three seconds, while fetches are slow.
 
+**What failed.** Asking only once the origin too seemed slow was too late: somebody was still blamed in 2 of those 4 runs.
+
 **What is left.** A viewer on the origin's own port has no second server to time.
 
 **The test** is `a_viewer_whose_edge_answers_at_once_does_not_blame_its_line_for_the_origins_full_uplink`. The audit's `ailing` broadcast was not run.
