@@ -13,4 +13,6 @@
 | Ports that were freed and opened again | `own_address()` gives a host of the process's own, and a port below those that the system hands out. |
 | The failed assertion was far from the end of the log | `scripts/stages.py` prints each last, with the time that the host stole. It also runs the later stages, so that one run shows every failure. |
 
+A stand-in server's traceback failed a case whenever its caller hung up, as a killed origin does. Six rigs already ignored that, and `sandbox.py` now does for all. A second reading added five files to the timed ones.
+
 Clips are kept in `target/tmp` under a hash of their recipe, as the programme was. Matroska is now written to a pipe, so those clips have no index. They are only read from the start.

@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import signal
+import socketserver
 import subprocess as sp
 import sys
 import tempfile
@@ -50,6 +51,14 @@ def wait_for(condition, seconds):
         time.sleep(0.01)
     return found
 
+
+def report_unless_hung_up(*_):
+    """A stand-in server's caller may hang up, or be killed. Any other error is the script's, and fails it."""
+    if not isinstance(sys.exception(), ConnectionError):
+        traceback.print_exc()
+
+
+socketserver.BaseServer.handle_error = report_unless_hung_up
 
 # Programs run in sessions of their own, which a timeout's signal does not reach.
 signal.signal(signal.SIGTERM, lambda *_: finish(2))
