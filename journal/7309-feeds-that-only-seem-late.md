@@ -24,7 +24,7 @@ Frames of one size, as in padded MPEG-TS, show nothing, so those are not excused
 
 ## Long fragments
 
-A fragment's wait is the muxer's delay, which it has had from its start, like any delay within an encoder. So a fragment of MP4 counts as at most 2 s old for its length.
+A fragment's wait is the muxer's delay, which it has had from its start, like any delay within an encoder. So a fragment of MP4 counts as at most 2 s old for its length, [unless it is longer than the first](7320-fragments-that-grew-long.md).
 An app played 98 s of 100 in fragments of 7 s. It played none before. By the camera's clock, its oldest picture was 10.8 s old.
 
 ## A pipe that has paused

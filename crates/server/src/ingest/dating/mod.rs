@@ -42,7 +42,7 @@ const CHANGE_OF_WRITER: TimeDelta = TimeDelta::millis(500);
 /// A date may be this much after its read's arrival, which then stands in its place.
 const JITTER: TimeDelta = TimeDelta::millis(300);
 
-/// A fragment of MP4 counts as no older than this for its length.
+/// A source's first fragment of MP4 counts as no older than this for its length.
 const LONGEST_FRAGMENT: TimeDelta = TimeDelta::secs(2);
 /// What a slow clock has lost is made good at this share of its time, which is more than it can lose.
 const EXCUSING_SHARE: f64 = 0.03;
@@ -273,6 +273,8 @@ struct Dater {
     has_leapt: bool,
     /// How many have been read.
     bytes: u64,
+    /// From the first picture to the last in its first fragment.
+    first_fragment: Option<TimeDelta>,
 }
 
 impl Dater {
@@ -296,6 +298,7 @@ impl Dater {
             lag,
             has_leapt,
             bytes: 0,
+            first_fragment: None,
         }
     }
 
@@ -409,16 +412,30 @@ impl Dater {
         Some((pieces, self.splitter.insert(splitter).sound_times()))
     }
 
-    fn on_pictures(&mut self, now: Instant, piece: &Piece) {
-        // A long fragment's wait is the muxer's own delay, which it has had from its start.
-        let is_fragment = piece.bytes.first() != Some(&ts::SYNC);
-        let is_early = |time: &MediaTime| {
-            let last = piece.decode_times[piece.decode_times.len() - 1];
-            is_fragment && time_between(*time, last) > LONGEST_FRAGMENT
+    /// A long fragment's wait is the muxer's own delay, as far as it has had that from its start.
+    fn times_that_count<'a>(&mut self, piece: &'a Piece) -> &'a [MediaTime] {
+        let (times, is_fragment) =
+            (&piece.decode_times[..], piece.bytes.first() != Some(&ts::SYNC));
+        let Some((&first, &last)) = times.first().zip(times.last()).filter(|_| is_fragment) else {
+            return times;
         };
-        let times = &piece.decode_times[piece.decode_times.partition_point(is_early)..];
+        // A pipe's next writer is another source.
+        if !self.keeps_lag
+            && self.picture.as_ref().is_some_and(|it| first.ticks_after(it.latest) < 0)
+        {
+            self.first_fragment = None;
+        }
+        let length = time_between(first, last);
+        let longer_by = length - *self.first_fragment.get_or_insert(length);
+        let counted = LONGEST_FRAGMENT + longer_by.max(TimeDelta::ZERO);
+        &times[times.partition_point(|&it| time_between(it, last) > counted)..]
+    }
+
+    fn on_pictures(&mut self, now: Instant, piece: &Piece) {
+        let times = self.times_that_count(piece);
         for (nth, &time) in times.iter().enumerate() {
-            let has_restarted = |it: &mut Track| time.ticks_after(it.latest) < 0;
+            let from = if nth == 0 { piece.decode_times[0] } else { time };
+            let has_restarted = |it: &mut Track| from.ticks_after(it.latest) < 0;
             let mut opens =
                 self.picture.is_none().then(|| self.opened.take().unwrap_or(piece.came));
             if let Some(last) = self.picture.take_if(has_restarted) {

@@ -276,6 +276,42 @@ fn a_pipe_whose_clock_is_slow_is_still_played_after_an_hour() {
     );
 }
 
+/// The age, in s, that is given to each of a pipe's fragments of MP4. They hold these seconds of their
+/// writers' clocks, and each comes as it is complete.
+fn ages_of_fragments<const N: usize>(fragments: [(i64, i64); N]) -> [i64; N] {
+    let (mut dater, mut now_ms) = (Dater::new(Dates::new(MAX_DELAY), false), 0);
+    fragments.map(|(from_s, to_s)| {
+        now_ms += 1_000 * (to_s - from_s);
+        let times =
+            Vec::from_iter((25 * from_s..25 * to_s).map(|it| MediaTime::from_ticks(3_600 * it)));
+        let came = at(now_ms);
+        let piece = Piece {
+            came,
+            bytes: vec![0],
+            start: None,
+            shape: None,
+            frames: times.clone(),
+            decode_times: times,
+            cuts: Vec::new(),
+            sounds: Vec::new(),
+            heard: None,
+            is_still: false,
+            lacks_picture: false,
+            is_discontinuity: false,
+        };
+        dater.on_pictures(came, &piece);
+        ((came - dater.dates.of(came)).as_millis() + 500) / 1_000
+    })
+}
+
+#[test]
+fn a_fragments_length_is_excused_only_as_far_as_its_writers_first_was_as_long() {
+    assert_eq!(ages_of_fragments([(0, 7), (7, 14), (14, 29), (29, 36)]), [2, 2, 10, 2]);
+    assert_eq!(ages_of_fragments([(0, 2), (2, 4), (4, 19), (19, 21)]), [2, 2, 15, 2]);
+    assert_eq!(ages_of_fragments([(60, 62), (62, 64), (0, 7), (7, 14)]), [2; 4]);
+    assert_eq!(ages_of_fragments([(0, 2), (2, 4), (0, 7), (7, 14)]), [2; 4]);
+}
+
 /// The age that each picture is given in half an hour, with its true age, in ms. The source's clock loses so
 /// many `thousandths`, its link carries this `share` of its mean rate, and it stops for `pause_ms` in its tenth minute.
 fn ages_of_uneven_frames(thousandths: i64, share: f64, pause_ms: i64) -> Vec<(i64, i64)> {
