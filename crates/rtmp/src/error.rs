@@ -15,6 +15,9 @@ pub enum Error {
     /// Its key is that of a match that is over for good.
     #[error("its match has been ended")]
     Ended,
+    /// The server does not know all of its keys yet.
+    #[error("the server is starting")]
+    Starting,
     /// The origin has given a [`Refusal`](crate::Refusal).
     #[error("it has been refused")]
     Refused,

@@ -245,6 +245,7 @@ impl<Claim> Session<Claim> {
     fn check_key(&mut self, key: &[u8]) -> Result<(), Error> {
         let claim = (self.admit)(key).inspect_err(|why| match why {
             Error::WrongKey => self.report(info("error", "NetStream.Publish.BadName", "Wrong key")),
+            Error::Starting => self.refuse(&Refusal::new(Remedy::Retry, &why.to_string())),
             other => self.refuse(&Refusal::new(Remedy::Stop, &other.to_string())),
         })?;
         (self.claim, self.stage) = (Some(claim), Stage::Publishing);

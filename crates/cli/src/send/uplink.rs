@@ -33,7 +33,11 @@ pub fn check(origin: &Destination) -> Result<bool> {
     });
     match &answer {
         Ok(_) => tracing::info!("{origin} is ready."),
-        Err(why @ (Failure::WrongKey | Failure::Refused(_) | Failure::Certificate(_))) => {
+        Err(
+            why @ (Failure::WrongKey
+            | Failure::Refused(Refusal { remedy: Remedy::Stop, .. })
+            | Failure::Certificate(_)),
+        ) => {
             bail!("{origin}: {why}")
         }
         Err(why) => tracing::warn!("Cannot reach {origin} yet: {why}."),

@@ -228,3 +228,22 @@ fn the_encoder_of_a_match_that_has_been_ended_is_told_so_even_after_a_restart() 
     let _server = start();
     wait_until("it is told again", is_told);
 }
+
+#[test]
+fn a_server_that_does_not_know_its_keys_yet_is_called_again() {
+    let (rig, flags) = (Rig::new(), format!("--cap 40Mbit --api-token {TOKEN}"));
+    // A standby knows no match until its partner has answered, which this one never does.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let partner = silent.local_addr().unwrap();
+    let input = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let _server = rig.spawn(&format!(
+        "serve --data data --listen 127.0.0.1:0 --standby-for {partner} {flags} --input rtmp://{input}"
+    ));
+    wait_until("it has an API", || rig.path("data/api-address").exists());
+    let send =
+        rig.spawn(&format!("send --input rtmp://127.0.0.1:0 --to rtmp://{input}/live/{KEY}"));
+    let sources =
+        "-re -f lavfi -i testsrc2=size=160x90 -t 600 -c:v libx264 -preset ultrafast -g 25";
+    let _encoder = Process::spawn(&mut ffmpeg(&format!("{sources} -f flv {}", address_of(&send))));
+    send.wait_to_say("again: it refuses the stream: the server is starting");
+}

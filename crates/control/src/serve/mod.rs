@@ -119,6 +119,7 @@ pub fn run(args: Arc<Args>, arguments: Vec<OsString>, reread: reload::Reread) ->
     streams.apply(Change::TrackerPolicy(trackers.policy()))?;
     streams.hears_partner = api.pair.as_ref().is_some_and(|it| it.is_heard());
     streams.update()?;
+    front.encoders.note_ready();
     let streams = api.streams.get_or_init(|| streams.into());
     api.host.get_or_init(|| host);
     front.status.note("Ready. Add a match with: swarmcast stream add NAME");
@@ -183,7 +184,7 @@ impl Front {
 
         let (certificate, encoders) = (
             args.browsers.certificate(&name, args.domain.acme(&args.data))?,
-            EncoderDirectory::default(),
+            EncoderDirectory::starting(),
         );
         let (advertised, tls) = (args.advertised_host(&name), certificate.tls.as_ref());
         let context = inputs::Context { data: &args.data, is_standby, advertised, tls, egress };

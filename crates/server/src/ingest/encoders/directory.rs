@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
 use swarmcast_rtmp::Error;
@@ -19,10 +20,21 @@ pub struct EncoderDirectory {
     streams: Arc<RwLock<HashMap<String, (String, Encoders)>>>,
     /// The hashes of the keys of streams that have been ended.
     ended: Arc<RwLock<HashSet<blake3::Hash>>>,
+    is_starting: Arc<AtomicBool>,
     pub(in crate::ingest) operator: Operator,
 }
 
 impl EncoderDirectory {
+    /// One that calls no key wrong until it [has all its streams](Self::note_ready).
+    pub fn starting() -> Self {
+        Self { is_starting: Arc::new(true.into()), ..Self::default() }
+    }
+
+    /// A key that it does not know is wrong from now on.
+    pub fn note_ready(&self) {
+        self.is_starting.store(false, Ordering::SeqCst);
+    }
+
     /// For a listener that has one stream, whatever encoders call it.
     pub(in crate::ingest) fn of_one(key: &str, encoders: Encoders, operator: Operator) -> Self {
         let directory = Self { operator, ..Self::default() };
@@ -62,6 +74,8 @@ impl EncoderDirectory {
     }
 
     pub(in crate::ingest) fn by_key(&self, shown: &[u8]) -> Result<Claim, Error> {
+        // Asked first, since the last stream may be added while we look.
+        let is_starting = self.is_starting.load(Ordering::SeqCst);
         // Hashes are compared in constant time.
         let shown = blake3::hash(shown);
         let is_shown = |key: &str| blake3::hash(key.as_bytes()) == shown;
@@ -71,6 +85,7 @@ impl EncoderDirectory {
         });
         claim.ok_or_else(|| match self.ended.read().contains(&shown) {
             true => Error::Ended,
+            false if is_starting => Error::Starting,
             false => Error::WrongKey,
         })
     }

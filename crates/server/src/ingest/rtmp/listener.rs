@@ -142,6 +142,7 @@ impl Listener {
                     Err(
                         why @ (Error::WrongKey
                         | Error::Ended
+                        | Error::Starting
                         | Error::NotTls
                         | Error::TlsHandshake
                         | Error::Altered),
