@@ -8,7 +8,7 @@ use swarmcast_proto::wire::{HlsIdle, HlsStandIns};
 use super::idle;
 use super::index::{Index, Timeline};
 use super::pieces::{NUMBERED_SINCE, Piece, TARGETS};
-use super::stand_ins::{self, SAME_DATE};
+use super::stand_ins::{self, LAG, SAME_DATE};
 
 /// Fresh numbers are the seconds since [`NUMBERED_SINCE`] times this. So they rise even if the log is lost,
 /// and fit in 31 bits until 2042.
@@ -49,6 +49,12 @@ impl Jump {
     }
 }
 
+/// Whether a `stand_in` belongs before a `piece` that follows a break.
+fn is_before(stand_in: &Piece, piece: &Piece) -> bool {
+    // Two runs' dates agree only as well as their machines' clocks.
+    stand_in.epoch.run() != piece.epoch.run() || stand_in.middle() < piece.date
+}
+
 #[derive(Default)]
 pub(super) struct Numbering {
     index: Index,
@@ -61,8 +67,8 @@ pub(super) struct Numbering {
     pub has_players: bool,
     /// The next piece may be one that the other origin listed just before it was replaced, with no fillers before it.
     pub may_be_listed: bool,
-    /// For each rendition, whether its last piece was passed over.
-    lacks_end: [bool; MAX_RENDITIONS],
+    /// For each rendition whose last piece was passed over, the date at which that would have ended.
+    passed_until: [Option<Duration>; MAX_RENDITIONS],
 }
 
 impl Numbering {
@@ -90,7 +96,6 @@ impl Numbering {
     /// Dates and numbers a `piece` that is cut `now`. Its own date counts only after a break.
     pub fn add(&mut self, mut piece: Piece, now: Duration) -> Piece {
         let rendition = piece.rendition();
-        piece.follows_break |= std::mem::take(&mut self.lacks_end[rendition]);
         let last = self.timeline(rendition).pieces.back();
         let previous = last.map(Piece::mark);
         piece.earlier_cues = last.map(Piece::all_cues).unwrap_or_default();
@@ -148,22 +153,40 @@ impl Numbering {
 
     /// Another rendition's pieces for the gap that `piece` follows, so that all go on with the same numbers.
     fn stand_ins_before(&self, piece: &Piece) -> Vec<Piece> {
-        // Two runs' dates agree only as well as their machines' clocks.
-        let is_earlier =
-            |it: &&Piece| it.epoch.run() != piece.epoch.run() || it.middle() < piece.date;
         let lacked =
             stand_ins::lacked_by(self.timeline(piece.rendition()), &self.index, piece.date);
-        lacked.into_iter().take_while(is_earlier).cloned().collect()
+        lacked.into_iter().take_while(|it| is_before(it, piece)).cloned().collect()
     }
 
-    /// Whether `piece` is to be left out. It is the end of what a rendition had before it stopped, which is cut
-    /// only when that returns, and by then a stand-in has its number.
-    pub fn passes_over(&mut self, piece: &Piece) -> bool {
+    /// The `piece` that is cut `now`, as it is to be added, unless a stand-in may have been listed in its place.
+    /// That is so for the end of what a rendition had before it stopped, and for video that was held up.
+    pub fn admit(&mut self, mut piece: Piece, now: Duration) -> Option<Piece> {
         let rendition = piece.rendition();
-        let is_passed = !(piece.follows_break || self.lacks_end[rendition])
-            && stand_ins::may_be_listed(self.timeline(rendition), &self.index);
-        self.lacks_end[rendition] |= is_passed;
-        is_passed
+        let passed_until = self.passed_until[rendition].take();
+        let own = self.timeline(rendition);
+        let last_listed = stand_ins::may_be_listed(own, &self.index);
+        // Where the video itself puts it, which only the clock can tell after a break.
+        let start =
+            if piece.follows_break { piece.date } else { passed_until.unwrap_or(own.end()) };
+        let took = now.saturating_sub(piece.date);
+        let is_catching_up = took < piece.duration * 9 / 10;
+        // A feed may also go on from where it stopped, and stay that late.
+        let begins_afresh = piece.follows_break || (passed_until.is_some() && !is_catching_up);
+        match last_listed.filter(|it| it.middle() >= start) {
+            None if passed_until.is_some() => piece.date = start,
+            None => {}
+            Some(listed) if begins_afresh && took < piece.duration + LAG => {
+                if !is_before(listed, &piece) {
+                    piece.date = listed.end();
+                }
+            }
+            Some(_) => {
+                self.passed_until[rendition] = Some(start + piece.duration);
+                return None;
+            }
+        }
+        piece.follows_break |= passed_until.is_some();
+        Some(piece)
     }
 
     /// Whether another rendition has had more discontinuities by the time of `piece`. Players match

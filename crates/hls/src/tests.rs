@@ -34,9 +34,7 @@ struct Log {
 
 impl Log {
     fn sign(&mut self, piece: Piece, now: Duration) {
-        if self.numbering.passes_over(&piece) {
-            return;
-        }
+        let Some(piece) = self.numbering.admit(piece, now) else { return };
         let (piece, mut fields) = (self.numbering.add(piece, now), SignedExtensions::default());
         fields.set(HLS_CUT, &piece.to_cut(Epoch::default()));
         let read = Piece::from_cut(&fields.value(HLS_CUT).unwrap(), Epoch::default()).unwrap();
@@ -299,6 +297,58 @@ fn a_rendition_that_has_stopped_lists_anothers_segments_and_takes_none_back_when
             let newest = |rendition| segments(&log.media(rendition, 0)).into_keys().last();
             let lag = newest(2).zip(newest(0)).map_or(0, |(other, own)| other - own);
             assert!(lag <= 4, "{lag} segments behind after {tick} of {away}");
+        }
+    }
+}
+
+/// Three renditions for 80 s, of which the last sends `steps_at` each tick. No listed segment may ever change.
+/// Returns each rendition's pieces.
+fn with_last_rendition_sending(steps_at: impl Fn(u32, u32) -> u32) -> [Timeline; 3] {
+    let (mut log, mut seen, mut sent) = (Log::default(), BTreeMap::new(), [0; 3]);
+    let mut runs = [0, 1, 2].map(|it| Run::new(1, it, 0));
+    for tick in 0..800 {
+        for (rendition, run) in runs.iter_mut().enumerate() {
+            for _ in 0..if rendition == 2 { steps_at(tick, sent[2]) } else { 1 } {
+                run.date = START + STEP * tick;
+                run.step(&mut log, sent[rendition] % 20 == 0);
+                sent[rendition] += 1;
+            }
+        }
+        for rendition in 0..3 {
+            for (number, segment) in segments(&log.media(rendition, 0)) {
+                let first = seen.entry((rendition, number)).or_insert(segment.clone());
+                assert_eq!(*first, segment, "of rendition {rendition}, at {tick}");
+            }
+        }
+    }
+    let mut timelines = log.index().timelines.into_iter();
+    [(); 3].map(|()| timelines.next().unwrap())
+}
+
+#[test]
+fn a_rendition_that_was_held_up_repeats_nothing_and_goes_on_level_with_the_others() {
+    for (held, pace) in [(40, 5), (60, 5), (75, 3), (120, 5), (120, 200), (200, 2), (300, 9)] {
+        let is_held = |tick| (85..85 + held).contains(&tick);
+        let steps_at = |tick, sent| if is_held(tick) { 0 } else { pace.min(tick + 1 - sent) };
+        for (rendition, timeline) in with_last_rendition_sending(steps_at).iter().enumerate() {
+            let starts = Vec::from_iter(timeline.pieces.iter().map(|it| it.seqs.start));
+            assert_eq!(starts, Vec::from_iter((0..780).step_by(20)), "{held} at {pace}");
+            assert_eq!(timeline.pieces.back().unwrap().rendition(), rendition);
+        }
+    }
+}
+
+#[test]
+fn a_rendition_that_runs_ahead_or_stays_late_ousts_nobody_and_is_not_ousted_for_good() {
+    let (ahead, late) =
+        (|tick| if tick == 85 { 120 } else { 1 }, |tick| !(85..205).contains(&tick));
+    for timelines in [
+        with_last_rendition_sending(|tick, _| ahead(tick)),
+        with_last_rendition_sending(|tick, _| late(tick).into()),
+    ] {
+        for (rendition, timeline) in timelines.iter().enumerate() {
+            let mut newest = timeline.pieces.iter().rev().take(20);
+            assert!(newest.all(|it| it.rendition() == rendition && !it.follows_break));
         }
     }
 }

@@ -218,9 +218,7 @@ impl Writer {
     }
 
     fn number(&mut self, piece: Piece) {
-        if self.numbering.passes_over(&piece) {
-            return;
-        }
+        let Some(piece) = self.numbering.admit(piece, clock::wall()) else { return };
         let mut standing = self.state.standing.lock();
         self.numbering.has_players |= standing.has_players;
         let piece = self.numbering.add(piece, clock::wall());
