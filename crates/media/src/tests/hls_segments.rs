@@ -154,6 +154,24 @@ fn segments_that_come_in_order_have_silence_in_a_gap_and_not_the_sound_that_was_
 }
 
 #[test]
+fn sound_that_lags_by_a_segment_is_heard_again_after_a_gap() {
+    let (mut muxer, mut gaps) = (ts::Muxer::default(), ts::SoundGaps::default());
+    let heard = [true, false, true, true, true].into_iter().zip(10..).map(|(has_sound, second)| {
+        let mut packets = Vec::new();
+        muxer.write_plain_tables(0x1b, true, &mut packets);
+        for ticks in (0..25).map(|frame| 90_000 * second + 3_600 * frame) {
+            muxer.write_picture(&[0; 20], true, (ticks, ticks), &mut packets);
+            if has_sound {
+                muxer.write_sound(b"commentary", ticks - 108_000, &mut packets);
+            }
+        }
+        gaps.fill(&mut packets, false);
+        packets.windows(10).any(|it| it == b"commentary")
+    });
+    assert_eq!(Vec::from_iter(heard), [true, false, false, true, true]);
+}
+
+#[test]
 fn a_probe_tells_where_sound_begins_or_ends() {
     let takes = [(0, true), (4_000, false), (8_000, true)]
         .map(|(first_ms, has_sound)| Encoder { first_ms, has_sound, ..ENCODER }.parts());

@@ -150,8 +150,9 @@ pub(crate) fn with_gaps_filled(
 #[derive(Default)]
 pub struct SoundGaps {
     map: Option<ProgramMap>,
-    /// For each track that has had only silence since, the tick at which that ends.
-    silent_until: BTreeMap<u16, i64>,
+    /// For each track that has had only silence since, the tick at which that ends, and whether the last of it
+    /// took the place of stale sound.
+    silent_until: BTreeMap<u16, (i64, bool)>,
 }
 
 impl SoundGaps {
@@ -163,9 +164,13 @@ impl SoundGaps {
         self.map = super::program_map(packets).or(self.map.take());
         let Some((map, span)) = self.map.as_ref().zip(span_of_pictures(packets)) else { return };
         for (pid, frame) in silent_frames(map) {
-            let until = self.silent_until.remove(&pid);
+            let (until, had_stale) = self.silent_until.remove(&pid).unzip();
             let times = times_on(packets, pid, until.unwrap_or(span.start));
             let stale = until.map_or(0, |_| times.iter().take_while(|&&it| it < 0).count());
+            // Held sound comes once. This lags by a segment or more, and would never get past the silence.
+            if had_stale == Some(true) && stale == times.len() && stale > 0 {
+                continue;
+            }
             if stale > 0 {
                 *packets = without_first(packets, pid, stale);
             }
@@ -173,7 +178,7 @@ impl SoundGaps {
                 && (until.is_some() || span.end - span.start >= LONGEST_BUNCH_TICKS)
             {
                 *packets = spread_among(packets, &frame, pid, span.clone());
-                self.silent_until.insert(pid, span.end);
+                self.silent_until.insert(pid, (span.end, stale > 0));
             }
         }
     }
