@@ -11,6 +11,6 @@ The players of the healthy renditions got that too, and then stayed on the other
 - A rendition has stopped only if its last cut is also 5 s older than the newest. Both times are signed, so the writer and its readers agree.
 
 **The cost.** HLS has the other rendition's video for the time of the stall, and not the backlog.
-A feed that catches up at under 1.1 times its pace is taken to stay late, so it still repeats the stall's video and ends up ahead.
+A feed that stays late, or catches up at under 1.1 times its pace, still repeats the stall's video once. That is known issue 7462.
 
 **Tests.** `a_rendition_that_was_held_up_repeats_nothing_and_goes_on_level_with_the_others` and the next, and `core/held_up_rendition_repeats_and_ousts_the_others.py`.

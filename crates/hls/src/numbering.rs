@@ -176,9 +176,7 @@ impl Numbering {
             None if passed_until.is_some() => piece.date = start,
             None => {}
             Some(listed) if begins_afresh && took < piece.duration + LAG => {
-                if !is_before(listed, &piece) {
-                    piece.date = listed.end();
-                }
+                piece.date = if is_before(listed, &piece) { piece.date } else { listed.end() };
             }
             Some(_) => {
                 self.passed_until[rendition] = Some(start + piece.duration);
