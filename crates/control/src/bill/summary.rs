@@ -43,6 +43,9 @@ pub struct Summary {
     /// When it was first and last on air, in Unix seconds.
     pub began: Option<u64>,
     pub last_on_air: Option<u64>,
+    /// The signed date of its newest video, which can be well before that. Releases up to 0.7 did not note it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub video_until: Option<u64>,
     /// When an origin first ran for it, and last sent anything. Releases up to 0.6 noted neither.
     pub first_ran: Option<u64>,
     pub last_sent: Option<u64>,
@@ -70,6 +73,7 @@ impl Summary {
         Self {
             began: self.began.into_iter().chain(other.began).min(),
             last_on_air: self.last_on_air.max(other.last_on_air),
+            video_until: self.video_until.max(other.video_until),
             first_ran: self.first_ran.into_iter().chain(other.first_ran).min(),
             last_sent: self.last_sent.max(other.last_sent),
             peak_viewers: self.peak_viewers.max(other.peak_viewers),
@@ -326,7 +330,8 @@ impl Tally {
         if published == 0 && !awaits_fragment {
             return;
         }
-        let mut step = Summary { began: now, last_on_air: now, ..Summary::default() };
+        let video_until = snapshot.stats.video_until_s;
+        let mut step = Summary { began: now, last_on_air: now, video_until, ..Summary::default() };
         // A standby has the same generations and hears the same viewers, and the two bills are added.
         for (rendition, swarm) in snapshot.renditions.iter().filter(|_| *is_active) {
             let viewers = swarm.watching as f64 * (1.0 - self.stopped_share);
@@ -415,6 +420,14 @@ mod tests {
         };
         let both = bill_of(true).plus(bill_of(false));
         assert_eq!((both.viewer_ms, both.played_bytes), (10_000, 10_000_000));
+    }
+
+    #[test]
+    fn video_that_is_published_late_is_noted_by_its_signed_date() {
+        let (mut tally, mut snapshot) = (Tally::default(), crate::samples::snapshot(true));
+        snapshot.stats.video_until_s = Some(1_000);
+        tally.add(&snapshot, TimeDelta::secs(1));
+        assert_eq!(tally.summary.video_until, Some(1_000));
     }
 
     #[test]

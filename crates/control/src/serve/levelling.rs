@@ -18,7 +18,7 @@ use super::worker::{Order, Report};
 
 /// A copy goes on for this long after it was last wanted, so that both servers learn that it is done.
 const LINGER: TimeDelta = TimeDelta::secs(2);
-/// A bill notes video at its next reading, and video is dated a little before it is signed.
+/// Dates are signed only to within this long.
 const BILLING_SLACK: TimeDelta = TimeDelta::secs(3);
 /// The other server's last bill comes within this long of a match's end.
 const LAST_BILL_TIME: TimeDelta = TimeDelta::secs(3);
@@ -105,8 +105,9 @@ impl Levelling {
         })
     }
 
-    /// What a match that is over must reach to, given the `other` server's bill. The copy may have been parted.
-    pub fn outlasting(&self, other: LastOnAir, hears_partner: bool) -> Option<Outlasting> {
+    /// What a match that is over must reach to, given the signed date of the `other` server's newest video.
+    /// The copy may have been parted.
+    pub fn outlasting(&self, other: Option<u64>, hears_partner: bool) -> Option<Outlasting> {
         let is_bill_due =
             hears_partner && self.ended.is_some_and(|it| clock::now() - it < LAST_BILL_TIME);
         let until_s = if is_bill_due { clock::wall().as_secs() } else { other? };

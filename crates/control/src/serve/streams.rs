@@ -143,7 +143,7 @@ impl Stream {
         if let Err(error) = self.levelling.tend((host, id), &self.report, may_run) {
             self.fail(id, &error);
         }
-        let other = bill.share_of(Some(1 - side)).last_on_air;
+        let other = bill.share_of(Some(1 - side)).video_until;
         let outlasting = self.levelling.outlasting(other, partner.is_heard);
         self.past().set_outlasting(outlasting.filter(|_| is_over && bill.total().has_begun()));
         let is_unanswered = !partner.is_heard || partner.is_resting || !bill.total().has_begun();
