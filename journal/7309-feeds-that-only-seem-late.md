@@ -22,6 +22,9 @@ It falls behind steadily, and so does a feed whose link is a little too thin.
 With real ffmpeg at 1.8% slow, the lag after 100 s was 0.2 s.
 Frames of one size, as in padded MPEG-TS, show nothing, so those are not excused. An encoder whose processor falls short by a steady 2% or less would be.
 
+**It was undone.** A tester's check found a link that passes for a slow clock: padded MPEG-TS crosses one that is 1.8% too thin, and a relay strips the padding. Its frames then come by their timestamps. It played 11.3 s late after five minutes, as fresh.
+Late video is worse than none, so a slow clock is known issue 1028 again. `SlowClock` is in commit 00e203c4, and `thin_link_before_a_relay_passes_for_a_slow_clock.py` guards the case.
+
 ## Long fragments
 
 A fragment's wait is the muxer's delay, which it has had from its start, like any delay within an encoder. So a fragment of MP4 counts as at most 2 s old for its length, [unless it is longer than the first](7320-fragments-that-grew-long.md).
@@ -32,4 +35,4 @@ An app played 98 s of 100 in fragments of 7 s. It played none before. By the cam
 We found no way out. A camera that stood still for 12 s, and a relay that has held live video back by 12 s, write the same bytes at the same times. Only the first may be played.
 Hanging up cures both on a socket, since the encoder calls again. Closing a pipe kills its writer and ends the broadcast, and loses the backlog that is the only copy. A new writer's timestamps do end the lag.
 
-**Tests.** `a_slow_clock_is_no_lateness_if_its_frames_come_by_their_times_and_not_by_their_sizes`, `a_link_that_is_as_slightly_too_thin_is_late_and_so_is_a_slow_clock_that_is_held_up`, and `slow_clock_or_long_fragments_are_never_played.py`.
+**Tests.** `a_link_that_is_slightly_too_thin_is_late_and_so_is_a_slow_clock_that_is_held_up`, and `slow_clock_or_long_fragments_are_never_played.py`.

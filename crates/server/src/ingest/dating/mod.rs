@@ -8,7 +8,6 @@ mod hang_up;
 mod opening;
 mod parting;
 mod pause;
-mod slow_clock;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +23,6 @@ pub use self::hang_up::{HangUp, too_old};
 use self::opening::{Opening, Reading};
 use self::parting::Parting;
 pub use self::pause::PauseWatch;
-use self::slow_clock::SlowClock;
 use super::farewell::Farewell;
 use super::operator::Operator;
 use super::sessions::{CallReserve, Joint, OVERLAP};
@@ -44,8 +42,6 @@ const JITTER: TimeDelta = TimeDelta::millis(300);
 
 /// A source's first fragment of MP4 counts as no older than this for its length.
 const LONGEST_FRAGMENT: TimeDelta = TimeDelta::secs(2);
-/// What a slow clock has lost is made good at this share of its time, which is more than it can lose.
-const EXCUSING_SHARE: f64 = 0.03;
 
 /// The dates of one input's recent reads. Clones share them.
 #[derive(Clone)]
@@ -271,8 +267,6 @@ struct Dater {
     lag: TimeDelta,
     /// The timestamps have shown that our clock may have stood still.
     has_leapt: bool,
-    /// How many have been read.
-    bytes: u64,
     /// From the first picture to the last in its first fragment.
     first_fragment: Option<TimeDelta>,
 }
@@ -297,7 +291,6 @@ impl Dater {
             latest_came: latest,
             lag,
             has_leapt,
-            bytes: 0,
             first_fragment: None,
         }
     }
@@ -311,7 +304,6 @@ impl Dater {
             self.begin(now, came);
         }
         self.dates.0.lock().by_arrival.push_if_new(Entry { came, date });
-        self.bytes += bytes.len() as u64;
         let split = self.split(came, bytes);
         if split.is_none() {
             self.dates.note(Entry { came, date: Instant::NEVER });
@@ -320,7 +312,6 @@ impl Dater {
         pieces.iter().for_each(|piece| self.on_pictures(now, piece));
         let heard = sounds.into_iter().filter_map(|(id, time)| self.on_sound(now, id, time)).max();
         self.follow_opening(now);
-        self.excuse_slow_clock(now);
         if let Some((first, (date, lag))) = pieces.first().zip(heard)
             && pieces.iter().all(|it| it.frames.is_empty())
         {
@@ -369,18 +360,6 @@ impl Dater {
             self.has_leapt |=
                 older_by >= table.max_delay && self.picture.iter().any(Track::is_moving);
             table.backdate(now, from, older_by);
-        }
-    }
-
-    /// A slow clock is no lateness, so what it loses is added to its timestamps.
-    fn excuse_slow_clock(&mut self, now: Instant) {
-        let Some(picture) = self.picture.as_mut().filter(|it| it.latest_came == now) else {
-            return;
-        };
-        let made = TimeDelta::micros(picture.ticks.wrapping_mul(100) / 9);
-        let lost = picture.slow_clock.note(now, made, self.bytes);
-        for track in self.sounds.values_mut().chain([picture]).filter(|_| lost > TimeDelta::ZERO) {
-            track.to_excuse = (track.to_excuse + lost).min(track.clock.lag());
         }
     }
 
@@ -535,11 +514,6 @@ struct Track {
     gain: TimeDelta,
     /// The last timestamp leapt out of a backlog, and was not believed.
     has_doubted: bool,
-    /// Only the picture's is used.
-    slow_clock: SlowClock,
-    /// What its clock has lost by being slow: what is yet to be added to its timestamps, and what has been.
-    to_excuse: TimeDelta,
-    excused: TimeDelta,
 }
 
 impl Track {
@@ -552,9 +526,6 @@ impl Track {
             last_step: None,
             gain: TimeDelta::ZERO,
             has_doubted: false,
-            slow_clock: SlowClock::default(),
-            to_excuse: TimeDelta::ZERO,
-            excused: TimeDelta::ZERO,
         }
     }
 
@@ -581,13 +552,10 @@ impl Track {
         self.gain += (step - waited - lag).max(TimeDelta::ZERO);
         // An encoder that drops its backlog skips to the present. A jump beyond that shows nothing of the lag.
         let has_jumped = lag.min(step - waited - lag) > DOUBTFUL_LEAP;
-        let excused = self.to_excuse.min(step.scaled(EXCUSING_SHARE)).min(lag);
-        (self.to_excuse, self.excused) = (self.to_excuse - excused, self.excused + excused);
-        let reading = micros(self.ticks).wrapping_add(self.excused.as_micros());
         if self.last_step.replace(step).is_some_and(is_same_writer) && has_jumped {
-            self.clock = OtherClock::lagging(now, reading, lag);
+            self.clock = OtherClock::lagging(now, micros(self.ticks), lag);
             return Some(true);
         }
-        Some(self.clock.read(now, reading))
+        Some(self.clock.read(now, micros(self.ticks)))
     }
 }

@@ -270,10 +270,7 @@ fn a_pipe_that_has_paused_and_then_keeps_level_is_played_again() {
 fn a_pipe_whose_clock_is_slow_is_still_played_after_an_hour() {
     let mut dater = Dater::new(Dates::new(MAX_DELAY), false);
     let ages = (0..3_600_000).step_by(200).map(|ms| age(&mut dater, ms + ms / 200, &picture(ms)));
-    assert!(
-        ages.max() < Some(6_400),
-        "known issue: with frames of one size, it passes for one behind a thin link"
-    );
+    assert!(ages.max() < Some(6_400), "known issue: it passes for one behind a thin link");
 }
 
 /// The age, in s, that is given to each of a pipe's fragments of MP4. They hold these seconds of their
@@ -332,15 +329,7 @@ fn ages_of_uneven_frames(thousandths: i64, share: f64, pause_ms: i64) -> Vec<(i6
 }
 
 #[test]
-fn a_slow_clock_is_no_lateness_if_its_frames_come_by_their_times_and_not_by_their_sizes() {
-    for thousandths in [3, 5, 10, 18] {
-        let worst = ages_of_uneven_frames(thousandths, 10.0, 0).into_iter().max().unwrap().0;
-        assert!(worst < 1_200, "{worst} ms at {thousandths} thousandths");
-    }
-}
-
-#[test]
-fn a_link_that_is_as_slightly_too_thin_is_late_and_so_is_a_slow_clock_that_is_held_up() {
+fn a_link_that_is_slightly_too_thin_is_late_and_so_is_a_slow_clock_that_is_held_up() {
     for (thousandths, share, pause_ms) in [(0, 0.99, 0), (0, 0.985, 0), (10, 10.0, 12_000)] {
         let (given, real) = *ages_of_uneven_frames(thousandths, share, pause_ms).last().unwrap();
         assert!(real > 11_000 && given > real - 1_500, "{given} ms for {real}");
