@@ -27,10 +27,10 @@ class Playout:
             nth = (time_of(tag) - time_of(self.frames[0][0])) * FPS // 1000
             self.frames[min(max(nth, 0), len(self.frames) - 1)].append(tag)
 
-    def play(self, numbers: Iterable[int]) -> list[bytes]:
+    def play(self, numbers: Iterable[int], start_ms: int = 1000) -> list[bytes]:
         """The pictures with these `numbers`, each with its sound."""
         sent = []
         for place, tags in enumerate(self.frames[it] for it in numbers):
-            shift = 1000 + place * 1000 // FPS - time_of(tags[0])
+            shift = start_ms + place * 1000 // FPS - time_of(tags[0])
             sent.append(b"".join(it[:4] + (time_of(it) + shift).to_bytes(3, "big") + it[7:] for it in tags))
         return [self.headers + sent[0], *sent[1:]]
