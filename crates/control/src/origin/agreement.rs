@@ -17,7 +17,7 @@ use swarmcast_server::monitor::Warning;
 use swarmcast_store::durable::{self, LoadError, Readers};
 
 use super::calls::{Callee, Channel};
-use super::sellers::Sellers;
+use super::sellers::{Seat, Sellers};
 use crate::directory::{Line, line_to};
 
 pub const PATH: &str = "/api/settings";
@@ -40,6 +40,8 @@ pub struct Shared {
 struct Statement {
     options: BTreeMap<String, String>,
     sellers: Sellers,
+    /// It needs no tickets, so it has no list to judge the other's by.
+    is_free: bool,
 }
 
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl Agreement {
     /// Keeps in touch with the origin at this `other` address until the process ends.
     pub fn start(
         (data, shared): (&Path, Shared),
-        (other, is_standby): (String, bool),
+        seat: Seat,
         key: &SigningKey,
         egress: &Egress,
     ) -> Result<Arc<Self>> {
@@ -74,9 +76,9 @@ impl Agreement {
             }
             saved => saved?,
         };
-        let agreement = Arc::new(Self::new(saved.clone(), shared, is_standby, key));
+        let line = line_to((seat.0.clone(), PATH), egress.clone());
+        let agreement = Arc::new(Self::new(saved.clone(), shared, seat, key));
         let (caller, saver) = (agreement.clone(), agreement.clone());
-        let line = line_to((other, PATH), egress.clone());
         // Each has a thread, so that a stalled disk holds up no call, nor a lost partner the disk.
         thread::spawn(move || {
             loop {
@@ -95,12 +97,13 @@ impl Agreement {
         Ok(agreement)
     }
 
-    fn new(saved: Option<Sellers>, shared: Shared, is_standby: bool, key: &SigningKey) -> Self {
+    fn new(saved: Option<Sellers>, shared: Shared, seat: Seat, key: &SigningKey) -> Self {
         let sellers = match &shared.issuers {
-            Some(listed) => Sellers::start(saved, listed, is_standby),
+            Some(listed) => Sellers::start_in(seat, saved, listed),
             None => saved.unwrap_or_default(),
         };
-        let ours = Statement { options: shared.options, sellers };
+        let ours =
+            Statement { options: shared.options, sellers, is_free: shared.issuers.is_none() };
         Self {
             channel: Channel::new(PATH, "settings", key),
             state: Mutex::new(State { ours, ..State::default() }),
@@ -162,7 +165,11 @@ impl Agreement {
             state.told = None;
             return false;
         };
-        state.ours.sellers.meet(&theirs.sellers);
+        if state.ours.is_free || theirs.is_free {
+            state.ours.sellers.merge(&theirs.sellers);
+        } else {
+            state.ours.sellers.meet(&theirs.sellers);
+        }
         state.theirs = Some(theirs);
         self.has_news.store(true, Ordering::Relaxed);
         true
@@ -218,7 +225,8 @@ mod tests {
     }
 
     fn start(shared: Shared, is_standby: bool) -> Arc<Agreement> {
-        Arc::new(Agreement::new(None, shared, is_standby, &SigningKey::from_bytes(&[1; 32])))
+        let seat = ("other".into(), is_standby);
+        Arc::new(Agreement::new(None, shared, seat, &SigningKey::from_bytes(&[1; 32])))
     }
 
     /// Lets both call until neither has more to say.
@@ -244,6 +252,15 @@ mod tests {
         let standby = start(shared(true, &[]), true);
         settle([&first, &standby]);
         assert_eq!([first.warning(true), standby.warning(true)], [None, None]);
+    }
+
+    #[test]
+    fn a_standby_that_has_met_only_a_free_origin_accepts_its_own_sellers() {
+        let standby = start(shared(true, &[SHOP]), true);
+        settle([&start(Shared::default(), false), &standby]);
+        assert_eq!(standby.sellers(), [SHOP]);
+        settle([&start(shared(true, &[]), false), &standby]);
+        assert_eq!(standby.sellers(), []);
     }
 
     #[test]

@@ -8,12 +8,19 @@ use swarmcast_proto::IssuerKey;
 /// A seller's public key, in hexadecimal.
 type Seller = String;
 
+/// Tells the two origins apart: the other's address, and whether this one is the standby.
+pub type Seat = (String, bool);
+
 /// What one origin knows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Sellers {
     /// Those in its own `ticket-issuer`.
     listed: BTreeSet<Seller>,
+    /// Whose list that is, since a folder may be copied to the other origin.
+    seat: Option<Seat>,
+    /// The other origin's list, when they last met.
+    partners: Option<BTreeSet<Seller>>,
     /// How often each has been added or dropped, so an odd count means that it is accepted. Counts only
     /// rise, so an old disk or an old config file cannot undo a drop.
     edits: BTreeMap<Seller, u32>,
@@ -26,6 +33,19 @@ fn names_of(keys: &[IssuerKey]) -> BTreeSet<Seller> {
 }
 
 impl Sellers {
+    /// Like [`Self::start`], where `saved` may be the other origin's. See journal 7560.
+    pub fn start_in(seat: Seat, mut saved: Option<Self>, listed: &[IssuerKey]) -> Self {
+        if let Some(saved) = saved.as_mut().filter(|it| it.seat.as_ref() != Some(&seat)) {
+            // Ours was one of the two lists. So this one brings nobody back, and drops only whom both had.
+            let has_same_role = saved.seat.as_ref().is_none_or(|it| it.1 == seat.1);
+            let partners = saved.partners.as_ref();
+            saved.listed.retain(|it| partners.map_or(has_same_role, |list| list.contains(it)));
+            saved.listed.extend(names_of(listed));
+        }
+        let sellers = Self::start(saved, listed, seat.1);
+        Self { seat: Some(seat), ..sellers }
+    }
+
     /// For an origin that starts with this list. The list that a standby first has adds nobody, since it may
     /// have been copied before a seller was dropped.
     pub fn start(saved: Option<Self>, listed: &[IssuerKey], is_standby: bool) -> Self {
@@ -61,6 +81,7 @@ impl Sellers {
     pub fn meet(&mut self, other: &Self) {
         self.merge(other);
         self.has_met = true;
+        self.partners = Some(other.listed.clone());
         for (seller, edits) in &mut self.edits {
             let is_listed = self.listed.contains(seller) || other.listed.contains(seller);
             if !is_listed && other.edits.get(seller) == Some(edits) {
@@ -161,6 +182,37 @@ mod tests {
         assert_eq!(meet(&mut first, &mut standby), [SHOP]);
         first.list(&[STOLEN]);
         assert_eq!(meet(&mut first, &mut standby), [SHOP, STOLEN]);
+    }
+
+    fn seat(other: &str, is_standby: bool) -> Seat {
+        (other.into(), is_standby)
+    }
+
+    fn seated_pair(listed: &[IssuerKey]) -> (Sellers, Sellers) {
+        let mut first = Sellers::start_in(seat("b", false), None, listed);
+        let mut standby = Sellers::start_in(seat("a", true), None, listed);
+        meet(&mut first, &mut standby);
+        (first, standby)
+    }
+
+    #[test]
+    fn an_unedited_list_on_a_copy_of_the_others_folder_changes_nothing() {
+        for is_standby in [false, true] {
+            let (_, mut survivor) = seated_pair(&[STOLEN]);
+            survivor.list(&[SHOP]);
+            let copy = Some(survivor.clone());
+            let mut back = Sellers::start_in(seat("b", is_standby), copy, &[STOLEN]);
+            assert_eq!(back.accepted(), [SHOP]);
+            assert_eq!(meet(&mut back, &mut survivor), [SHOP]);
+        }
+    }
+
+    #[test]
+    fn a_drop_between_runs_counts_even_with_a_new_role_or_partner() {
+        for seat in [seat("a", true), seat("a", false), seat("c", true), seat("c", false)] {
+            let (_, standby) = seated_pair(&[SHOP, STOLEN]);
+            assert_eq!(Sellers::start_in(seat, Some(standby), &[SHOP]).accepted(), [SHOP]);
+        }
     }
 
     #[test]
