@@ -23,3 +23,13 @@ On 512 fresh draws it held in all but four, which lost 0.7 to 1.4 s (seeds 322, 
 | Honour `--max-feed-lag` where nothing shows the lag | P5973 and `takeover_trusts_a_false_lag.py` promise no repeat when that option is wrong. Both cannot hold, and a skip is the lesser harm. |
 
 **What it costs.** Nothing at a plain death. An origin that starts and hears nothing of the other goes on air after up to 4 s, where it was 0.6 s, and then sends what it has kept. If the origin dies while the two are parted, the takeover comes after 1.5 s.
+
+**A second reading of the changed tests** found three too weak.
+
+| Test | Now |
+|---|---|
+| `…repeats_nothing_when_the_two_are_parted` had lost "one leads, and all follow it" | Both may lead during the cut, so that is asserted once it has ended. |
+| `a_keyframe_that_came_while_the_origin_stood_still…` no longer had a takeover, since a standby that nobody hears stays passive | Its line is cut only once it has taken over, which is asserted. |
+| The rate among stalls allowed 6 draws of 24, of up to 4 s | It allows 3, of up to 2 s. |
+
+`an_origin_that_goes_on_for_the_edge_takes_the_swarm_back…`, which is new, was eased from no loss to a keyframe's. That stands.

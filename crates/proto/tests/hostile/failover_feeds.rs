@@ -42,10 +42,14 @@ fn a_standby_whose_feed_lags_goes_on_from_where_the_origin_was_lost() {
 fn a_standby_whose_feed_lags_repeats_nothing_when_the_two_are_parted() {
     with_lagging_standby(|swarm, lag| {
         keep_standby_in_the_dark(swarm);
-        cut(swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+        let is_cut = cut(swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
         swarm.run(lag * 2 + TimeDelta::secs(8));
         assert_eq!(swarm.origin_at(STANDBY).0.role.takeover_cause(), Some(TakeoverCause::Silent));
         swarm.assert_all_play();
+        is_cut.set(false);
+        swarm.run(lag + TimeDelta::secs(3));
+        let leader = active(swarm)[0];
+        assert_all_follow(swarm, leader);
     });
 }
 

@@ -179,8 +179,8 @@ fn no_drawn_takeover_among_stalls_repeats_anything_and_few_cost_a_keyframe() {
     assert_eq!(failures, []);
     let costs = costs.into_inner().unwrap();
     let misses = Vec::from_iter(costs.iter().filter(|&&it| it > MARGIN));
-    assert!(misses.len() <= (costs.len() / 4).max(5), "{misses:?}");
-    assert!(misses.iter().all(|&&it| it <= KEYFRAME_INTERVAL * 4), "{misses:?}");
+    assert!(misses.len() <= (costs.len() / 8).max(3), "{misses:?}");
+    assert!(misses.iter().all(|&&it| it <= KEYFRAME_INTERVAL * 2), "{misses:?}");
 }
 
 #[test]
