@@ -14,6 +14,8 @@ use anyhow::Result;
 const KEPT: Duration = Duration::from_secs(35);
 /// Nor does it keep more than this.
 const MAX_KEPT_BYTES: usize = 256 << 20;
+/// A clock that goes back by no more than this moves no date by enough to matter.
+const SMALL_STEP: Duration = Duration::from_secs(1);
 /// The headers that come before the feed's own bytes are shorter.
 const MAX_HEADER_BYTES: usize = 4 << 10;
 /// Bytes with fewer different values than this may be padding, which is alike everywhere.
@@ -63,7 +65,8 @@ impl<V: FnMut(InputFinding) -> Result<()>> Splicer<V> {
             };
         }
         let is_kin = Session::feed_of(id) == Session::feed_of(feed.first.id);
-        let is_head = is_kin && later.is_none_or(|it| it == id) && record.content != Content::End;
+        let may_go_on = later.map_or(feed.shares_clock_with(record), |it| it == id);
+        let is_head = is_kin && may_go_on && record.content != Content::End;
         if is_head && record.offset == head.len() as u64 && head.len() <= feed.tail_bytes {
             *later = Some(id);
             head.extend(record.bytes());
@@ -106,6 +109,12 @@ impl Feed {
         Self { first: session, latest, end: offset, time, tail, tail_bytes: 0 }
     }
 
+    /// Whether a session that begins with this `record` could be a resend by the feed's clock. If the clock has
+    /// been set meanwhile, one session cannot bear the dates of both, so they stay apart. See journal 7261.
+    fn shares_clock_with(&self, record: &Record) -> bool {
+        (self.time.saturating_sub(SMALL_STEP)..=self.time + KEPT).contains(&record.time)
+    }
+
     /// Returns what a `record` of the latest session adds, as one of the first.
     fn add(&mut self, mut record: Record) -> Option<Record> {
         let offset = (record.offset as i64).saturating_add(self.latest.1);
@@ -113,7 +122,7 @@ impl Feed {
         if let (1.., Content::Bytes { headers, bytes }) = (had, &mut record.content) {
             (*headers, *bytes) = (None, bytes.get(had..).filter(|it| !it.is_empty())?.into());
         }
-        // The restart may have set the clock back.
+        // The restart may have set the clock back a little.
         self.time = self.time.max(record.time);
         (record.session, record.time) = (self.first, self.time);
         record.offset = self.end.max(offset.max(0) as u64);
@@ -171,6 +180,15 @@ mod tests {
 
     /// The bytes of each session that is read, if these `spans` of a `feed` were saved with these ids.
     fn spliced(feed: &[u8], spans: &[(u64, Range<usize>)]) -> Vec<Vec<u8>> {
+        spliced_at(feed, spans, |_| Duration::ZERO)
+    }
+
+    /// The same, where the session with each id came at that `time`.
+    fn spliced_at(
+        feed: &[u8],
+        spans: &[(u64, Range<usize>)],
+        time: impl Fn(u64) -> Duration,
+    ) -> Vec<Vec<u8>> {
         let mut read = Vec::<(u64, Vec<u8>)>::new();
         let mut splicer = Splicer::new(0, |finding| {
             let InputFinding::Intact(record) = finding else { unreachable!() };
@@ -190,7 +208,7 @@ mod tests {
             let reads =
                 sent.chunks(1_316).map(|it| Content::Bytes { headers: None, bytes: it.into() });
             for content in reads.chain((id % 2 == 0).then_some(Content::End)) {
-                let record = Record { session, offset, time: Duration::ZERO, content };
+                let record = Record { session, offset, time: time(*id), content };
                 offset = record.end();
                 splicer.push(InputFinding::Intact(record)).unwrap();
             }
@@ -209,6 +227,17 @@ mod tests {
             &[(1, 0..90_000), (2, 50_000..60_000), (3, 40_000..150_000), (4, 140_000..200_000)],
         ] {
             assert!(spliced(&feed, spans) == [&feed[..]], "{spans:?}");
+        }
+    }
+
+    #[test]
+    fn sessions_stay_apart_if_the_clock_was_set_between_them() {
+        let (feed, spans) = (noise(200_000), [(1, 0..90_000), (2, 50_000..200_000)]);
+        for (later, sessions) in
+            [(40, 2), (97, 2), (99, 1), (102, 1), (130, 1), (160, 2), (3_700, 2)]
+        {
+            let time = |id| Duration::from_secs(if id == 1 { 100 } else { later });
+            assert_eq!(spliced_at(&feed, &spans, time).len(), sessions, "{later}");
         }
     }
 

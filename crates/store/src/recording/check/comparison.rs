@@ -37,6 +37,8 @@ pub struct Lack {
     pub maker: Maker,
     /// The written ones that the source has on each side of them.
     pub between: [Option<Written>; 2],
+    /// Each of those was shown only once, so the written one is not of some other showing.
+    pub is_placed: bool,
 }
 
 pub struct Comparison<'a> {
@@ -169,7 +171,10 @@ impl<'a> Comparison<'a> {
                     let between =
                         [before, after].map(|it| Some(self.written[*it.first()? as usize]));
                     let date = stretch.date(frames[run.start].at());
-                    lacks.push(Lack { count, date, maker: source.maker, between });
+                    let is_placed = between.iter().all(|it| {
+                        it.is_some_and(|it| self.was_shown_once(it.frame.name, TimeDelta::ZERO))
+                    });
+                    lacks.push(Lack { count, date, maker: source.maker, between, is_placed });
                 }
             }
         }

@@ -144,6 +144,16 @@ fn a_clip_is_owed_only_what_lies_within_it() {
 }
 
 #[test]
+fn a_clip_is_not_owed_what_lies_between_two_showings_of_an_advert() {
+    let content = |it| if (1_000..1_200).contains(&it) { it - 800 } else { it };
+    let trial = Trial { sources: &[(OWN, &[0..1_500])], owed: Owed::Between, content, ..PLAIN };
+    for clip in [1_000..1_300, 1_100..1_300, 900..1_100, 100..500, 300..1_100] {
+        Trial { files: &[&[clip]], ..trial }.assert_passes();
+    }
+    Trial { files: &[&[1_000..1_250, 1_300..1_400]], ..trial }.assert_says("50 pictures");
+}
+
+#[test]
 fn a_jump_is_named_with_its_length_unless_another_source_fills_it() {
     let holed = &[0..200, 600..900][..];
     let trial = Trial { sources: &[(LOG, holed)], files: &[holed], ..PLAIN };

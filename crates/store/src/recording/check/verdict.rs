@@ -107,8 +107,9 @@ impl Verdict {
     }
 
     fn judge_lacks(&mut self, comparison: &Comparison, stride: u64, known: &Circumstances) {
-        let is_owed = |Lack { between, maker, .. }: &Lack| {
-            let is_between = matches!(between, [Some(one), Some(next)] if one.file == next.file);
+        let is_owed = |Lack { between, maker, is_placed, .. }: &Lack| {
+            let is_between =
+                *is_placed && matches!(between, [Some(one), Some(next)] if one.file == next.file);
             match known.owed {
                 Owed::Unknown => false,
                 // A copy may have come, or the log grown, since the export read it.
@@ -120,7 +121,7 @@ impl Verdict {
             }
         };
         let lacks = if known.owed == Owed::Unknown { Vec::new() } else { comparison.lacks() };
-        for Lack { count, date, maker, between } in lacks.into_iter().filter(is_owed) {
+        for Lack { count, date, maker, between, .. } in lacks.into_iter().filter(is_owed) {
             let (count, about) = (count as u64 * stride, if stride > 1 { "about " } else { "" });
             let place =
                 between[0].or(between[1]).map(|it| format!(" They belong at {}.", known.place(it)));
