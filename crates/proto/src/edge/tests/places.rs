@@ -488,6 +488,20 @@ fn an_office_keeps_the_last_of_its_third_for_the_lowest_rendition() {
     assert!(granted[0] > 1 && granted[0] + granted[1] >= 16, "{granted:?}");
 }
 
+/// See journal 7720.
+#[test]
+fn an_office_that_has_its_third_is_lent_the_idle_cap_for_the_lowest_rendition_only() {
+    let admitted = |rendition, copies: f64| {
+        let mut rig = Rig::with_ladder(BUDGET, 0.25);
+        (rig.own_room, rig.raises) = (Rate::ZERO, BITRATE.scaled(4.0));
+        rig.run(1, []);
+        rig.server.urgent_room = BITRATE.scaled(copies);
+        OFFICE.filter(|&it| rig.send(it, rendition, rig.request(it, Some(Purpose::NoPath)))).count()
+    };
+    assert!(admitted(1, 2.0) > admitted(1, 0.0));
+    assert_eq!(admitted(0, 2.0), admitted(0, 0.0));
+}
+
 /// By the figures in `docs/broadcaster/offices.md`.
 #[test]
 fn a_whole_office_is_served_by_a_budget_of_three_times_its_need_or_by_the_cap() {
