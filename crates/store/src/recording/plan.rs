@@ -9,6 +9,7 @@ use super::cuts::cut_at_filled_holes;
 use super::delays::undo_delays;
 use super::folder::{Folder, Role};
 use super::folder_reader::{Choice, TRY_THE_LOG};
+use super::gaps::holes;
 use super::hls_input::{NOT_RECORDED, NOT_SAVED_HERE};
 use super::index::{Group, index, subset};
 use super::join::{Joined, join};
@@ -114,8 +115,7 @@ impl Plan {
         if let Some(Role::Filler { is_needed }) = folders.get(recorded).map(|it| it.role) {
             let rest = plan.fill(&story(&plan.lists[recorded..told]));
             let saved = SavedTerms::new(folders, &plan.lists[recorded..told], &plan.files);
-            // The export has all else that the log has.
-            plan.notes.retain(|it| !it.ends_with(TRY_THE_LOG));
+            plan.notes.retain(|it| is_still_true(it, &plan.files[0]));
             let has_more = (is_needed || plan.omits_pictures)
                 && rest.iter().any(|it| saved.were_remade_as(it));
             plan.notes.extend(has_more.then(|| TRY_THE_LOG.into()));
@@ -164,6 +164,12 @@ impl Plan {
         self.files[0] = subset(&main, |it| !is_spare(it));
         subset(&rest, |it| lacking.contains(&it.id))
     }
+}
+
+/// Whether a `note` holds once the `main` file has been filled from the log. A hole that is left may be of video
+/// that is shown more than once, which the log can have unnoticed.
+fn is_still_true(note: &str, main: &[Group]) -> bool {
+    !note.ends_with(TRY_THE_LOG) || !holes(main).is_empty()
 }
 
 /// Logged groups, in the order of their places.
@@ -229,4 +235,17 @@ fn join_again(files: &mut [Vec<Group>], groups: &[Group]) -> bool {
     }
     [*first] = main;
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::join::tests::take;
+    use super::*;
+
+    #[test]
+    fn an_export_points_to_the_log_for_as_long_as_it_has_a_hole() {
+        let holed = [0..6, 8..30].map(|it| take(0, it, 0, |it| it)).concat();
+        assert!(is_still_true(TRY_THE_LOG, &holed));
+        assert!(!is_still_true(TRY_THE_LOG, &take(0, 0..30, 0, |it| it)));
+    }
 }
