@@ -1294,5 +1294,119 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [6400. A manual of 30,000 words](6400-a-manual-of-thirty-thousand-words.md)
 - [6500. Dealing viewers to the machines that have time](6500-dealing-viewers-to-machines.md)
 - [6501. Slow streams were held too long](6501-slow-streams-were-held-too-long.md)
+- [6900. Two requests to add one match, which both gave way](6900-two-adds-that-both-gave-way.md)
+- [6901. A request that waited through a pause changed a later match](6901-a-held-request-changed-a-later-match.md)
+- [6902. A name that fell free during a race was added twice](6902-a-name-that-fell-free.md)
+- [6903. A stage for timed tests](6903-a-stage-for-timed-tests.md)
+- [6904. Tests that had become weaker](6904-tests-that-had-become-weaker.md)
+- [6905. Which limits are impossible](6905-which-limits-are-impossible.md)
+- [6906. A holder was refused beside an empty edge](6906-a-doubtful-place-beside-an-empty-edge.md)
+- [7000. Roles change on proof](7000-roles-change-on-proof.md)
+- [7001. Giving way forgot the log](7001-giving-way-forgot-the-log.md)
+- [7002. A standby that had never heard the origin ousted it](7002-a-standby-that-never-heard-the-origin.md)
+- [7003. A takeover dated its backlog as fresh](7003-a-backlog-was-dated-as-fresh.md)
+- [7004. A cut that only the edge sees](7004-a-cut-that-only-the-edge-sees.md)
+- [7005. A standby's fast clock ended every buyer's stream](7005-a-standbys-fast-clock.md)
+- [7006. A returning standby ousted a healthy origin](7006-a-returning-standby-ousted-the-origin.md)
+- [7007. One slow write was never forgotten](7007-one-slow-write-was-never-forgotten.md)
+- [7008. An origin that named itself as its partner took the broadcast](7008-an-origin-named-itself.md)
+- [7009. Takeovers with a rendition away](7009-takeovers-with-a-rendition-away.md)
+- [7010. Two faults of upgrading a pair from 0.7](7010-upgrading-a-pair-from-0-7.md)
+- [7011. Nobody could rewind after a death in a break](7011-no-rewind-after-a-death-in-a-break.md)
+- [7012. A slowed uplink was relieved late, or never](7012-a-slowed-uplink-was-not-relieved.md)
+- [7013. A false alarm left a hole in the standby's objects](7013-a-hole-after-a-false-alarm.md)
+- [7100. Level means level](7100-level-means-level.md)
+- [7101. What excuses missing log](7101-what-excuses-missing-log.md)
+- [7102. Levelling under `serve`](7102-levelling-under-serve.md)
+- [7103. The copy keeps up](7103-the-copy-keeps-up.md)
+- [7104. Recording stopped with room left](7104-recording-stopped-with-room-left.md)
+- [7105. Mending saved input](7105-mending-saved-input.md)
+- [7106. The copy in a busy scene](7106-the-copy-in-a-busy-scene.md)
+- [7107. Short replays](7107-short-replays.md)
+- [7108. A quota](7108-a-quota.md)
+- [7160. A whole replay was called incomplete](7160-a-whole-replay-was-called-incomplete.md)
+- [7200. An export checks itself](7200-an-export-checks-itself.md)
+- [7201. A resend is known by its bytes](7201-a-resend-is-known-by-its-bytes.md)
+- [7202. A group with a hole](7202-a-group-with-a-hole.md)
+- [7203. Epochs that overlap in an export](7203-epochs-that-overlap.md)
+- [7204. Video that the folder had](7204-video-that-the-folder-had.md)
+- [7205. A live backup](7205-a-live-backup.md)
+- [7260. A clip with a repeated advert](7260-a-clip-with-a-repeated-advert.md)
+- [7261. A splice needs one clock](7261-a-splice-needs-one-clock.md)
+- [7262. The pointer to the log](7262-the-pointer-to-the-log.md)
+- [7300. A second half that came after the end was dropped](7300-a-second-half-after-the-end.md)
+- [7301. An HLS input behind a load balancer was saved 25 times](7301-hls-behind-a-load-balancer.md)
+- [7302. `send` kept pictures without their keyframe](7302-send-kept-pictures-without-their-keyframe.md)
+- [7303. A picture's time depended on when its reader had started](7303-times-that-depended-on-the-start.md)
+- [7304. Subtitles ran early after a change of encoder](7304-subtitles-after-a-change-of-encoder.md)
+- [7305. Live subtitles ended when their pipe was made again](7305-a-pipe-of-cues-that-is-made-again.md)
+- [7306. `send` took every hang-up for a broken link](7306-why-an-encoder-is-dropped.md)
+- [7307. The match resumed the rehearsal's file](7307-a-rehearsals-schedule.md)
+- [7308. A restart beside a backup with more delay repeated video](7308-a-restart-beside-a-later-backup.md)
+- [7309. Feeds that only seem late](7309-feeds-that-only-seem-late.md)
+- [7310. A failed input that closed last left the broadcast with no end](7310-a-failed-input-that-closes-last.md)
+- [7311. An HLS segment that was still being uploaded was saved as whole](7311-a-segment-saved-while-it-was-uploaded.md)
+- [7312. Files were refused for the wrong reason](7312-files-refused-for-the-wrong-reason.md)
+- [7320. Fragments that grew long passed for fresh](7320-fragments-that-grew-long.md)
+- [7321. `send` gave up on a server that was starting](7321-a-starting-server-called-keys-wrong.md)
+- [7400. The last match's picture](7400-the-last-matchs-picture.md)
+- [7401. The player's files, from either origin](7401-the-players-files-from-either-origin.md)
+- [7402. An error is no proof](7402-an-error-is-no-proof.md)
+- [7403. A refusal that was dropped, or late](7403-a-refusal-that-was-dropped-or-late.md)
+- [7404. Defaults that a page can make safe](7404-defaults-that-a-page-can-make-safe.md)
+- [7405. The loader behind a redirect](7405-the-loader-behind-a-redirect.md)
+- [7406. Shaka's timer ran while the swarm was awaited](7406-shakas-timer-ran-while-the-swarm-was-awaited.md)
+- [7407. Firefox remembers a failed import](7407-firefox-remembers-a-failed-import.md)
+- [7408. A licence that never came](7408-a-licence-that-never-came.md)
+- [7409. Room in the page](7409-room-in-the-page.md)
+- [7410. Segments that were still being uploaded](7410-segments-that-were-still-being-uploaded.md)
+- [7411. The proxy's addresses](7411-the-proxys-addresses.md)
+- [7412. The proxy's connections were frailer than a player's](7412-the-proxys-connections.md)
+- [7413. VLC cannot wait for a segment](7413-vlc-cannot-wait-for-a-segment.md)
+- [7414. An app needed the domain's certificate](7414-an-app-needed-the-domains-certificate.md)
+- [7415. A plus in a token](7415-a-plus-in-a-token.md)
+- [7420. A listed sound that brought nothing](7420-a-listed-sound-that-brought-nothing.md)
+- [7421. VLC after half-time](7421-vlc-after-half-time.md)
+- [7422. Languages in two letters](7422-languages-in-two-letters.md)
+- [7423. A rendition that has stopped](7423-a-rendition-that-has-stopped.md)
+- [7424. A gap whose first picture had no PCR](7424-a-gap-whose-first-picture-had-no-pcr.md)
+- [7425. Low-latency dates left out breaks](7425-low-latency-dates-left-out-breaks.md)
+- [7426. Shaka on a placeholder, again](7426-shaka-on-a-placeholder-again.md)
+- [7427. Asking mpv what it has in hand](7427-asking-mpv-what-it-has-in-hand.md)
+- [7430. An opening from whichever origin leads](7430-an-opening-from-whichever-origin-leads.md)
+- [7431. Firefox hung at a gap in old video](7431-firefox-hung-at-a-gap-in-old-video.md)
+- [7460. A rendition that was held up](7460-a-rendition-that-was-held-up.md)
+- [7461. Sound that lags never came back](7461-sound-that-lags-never-came-back.md)
+- [7500. Two origins compare their settings](7500-two-origins-compare-their-settings.md)
+- [7501. A tracker's link was older than the pair](7501-a-trackers-link-was-older-than-the-pair.md)
+- [7502. `check` passed an origin that was not recording](7502-check-passed-an-origin-that-was-not-recording.md)
+- [7503. `check` failed a sound replay](7503-check-failed-a-sound-replay.md)
+- [7504. A survivor's totals were its own share](7504-a-survivors-totals-were-its-own-share.md)
+- [7505. A replay had no hours, and lost money](7505-a-replay-had-no-hours-and-lost-money.md)
+- [7506. Removing a match lowered a counter](7506-removing-a-match-lowered-a-counter.md)
+- [7507. An overstated rate kept the cap](7507-an-overstated-rate-kept-the-cap.md)
+- [7508. The dashboard misread replays and ended matches](7508-the-dashboard-misread-replays.md)
+- [7509. The bill's check could not fail](7509-the-bills-check-could-not-fail.md)
+- [7510. A new input key was ignored in silence](7510-a-new-input-key-was-ignored.md)
+- [7511. A leaseholder that moved counted twice](7511-a-leaseholder-that-moved-counted-twice.md)
+- [7560. A copied folder changed the sellers](7560-a-copied-folder-changes-the-sellers.md)
+- [7561. Turning tickets on refused a seller that both origins list](7561-turning-tickets-on-refuses-a-seller.md)
+- [7600. nginx counted a wide object as a narrow one](7600-a-wide-object-counted-as-narrow.md)
+- [7601. A raised budget put viewers out](7601-a-raised-budget-put-viewers-out.md)
+- [7602. Places lapsed while no server could answer](7602-places-lapsed-while-nobody-could-answer.md)
+- [7603. A takeover made a tracker revoke places](7603-a-takeover-revoked-places.md)
+- [7604. A tracker's short outage cost places half a minute later](7604-a-place-at-two-trackers.md)
+- [7605. Holders were told that they were queued while the origin was down](7605-queued-with-no-queue.md)
+- [7606. The edge's file under Debian's own nginx.conf](7606-the-edges-file-on-debian.md)
+- [7607. A tracker knows the edge by a key](7607-a-tracker-knows-the-edge-by-a-key.md)
+- [7608. A tracker's permits are dated](7608-a-trackers-permits-are-dated.md)
+- [7609. Two unlike edges overwrote each other's limits](7609-two-unlike-edges.md)
+- [7700. A separate tracker kept the last run's renditions](7700-a-tracker-forgets-the-last-runs-renditions.md)
+- [7701. Stalls, and a fall in the origin's uplink, in the lab](7701-stalls-and-a-falling-uplink-in-the-lab.md)
+- [7702. An app's own stalls added up to its whole delay](7702-our-own-stalls-add-no-delay.md)
+- [7703. A newcomer's line was judged by its first packets](7703-a-second-of-evidence-against-a-line.md)
+- [7704. A viewer's line was blamed for the origin's full uplink](7704-the-edge-shows-that-a-line-is-not-full.md)
+- [7705. A viewer that had been let in could miss the end](7705-those-who-were-let-in-hear-of-the-end.md)
+- [7720. An office waited beside an idle cap](7720-an-office-waited-beside-an-idle-cap.md)
 
 <!-- End of the list. -->
